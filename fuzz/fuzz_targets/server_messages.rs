@@ -37,6 +37,7 @@ static CONFIG: LazyLock<SplitterConfig> = LazyLock::new(|| {
         is_core: true,
         other_nodes: Vec::new(),
         ticket_verifier: None,
+        regions: Default::default(),
         first_block_sequence: 0,
         ladder: Default::default(),
         limits: Default::default(),

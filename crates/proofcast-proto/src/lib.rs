@@ -28,6 +28,7 @@ mod ladder;
 mod manifest;
 mod proof;
 pub mod rate_limit;
+mod region;
 mod revocation;
 mod signed;
 mod source_history;
@@ -64,6 +65,7 @@ pub use manifest::{
 };
 pub use proof::{Accusation, Evidence, Proof, ProofError, RelayStatement, Verdict};
 pub use proofcast_media::PACKET_SIZE;
+pub use region::{InvalidRegionName, RegionName};
 pub use revocation::{Revocation, RevocationList};
 pub use signed::{CertifiedMatchEnd, EpochDescription, MatchEnd, SealTime, Signed};
 pub use source_history::{MAX_UNPROVEN_LAG, SourceHistory, SourceOrder};

@@ -8,9 +8,12 @@ use serde::{Deserialize, Serialize};
 use proofcast_cluster::records::{RecordConfig, TicketVerifier};
 use proofcast_cluster::{NodeEntry, NodeTable};
 use proofcast_proto::wire::AccountSealKey;
-use proofcast_proto::{Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
+use proofcast_proto::{
+    Certificate, OutOfRange, RegionName, Role, SecretKey, StreamId, check_range,
+};
 
 use crate::delivery_config::DeliveryConfig;
+use crate::region_table::RegionTable;
 
 /// A million viewers in full teams.
 pub(crate) const MAX_TEAM_COUNT: u32 = 2_000;
@@ -40,6 +43,7 @@ pub struct SplitterConfig {
     pub is_core: bool,
     /// The processes of the other groups. Their node indices follow those of `servers`.
     pub other_nodes: Vec<NodeEntry>,
+    pub regions: RegionTable,
     /// If set, every viewer except a monitor needs a ticket.
     pub ticket_verifier: Option<TicketVerifier>,
     /// The first block sequence of a broadcast. Rehearsals raise it to reach the end of an epoch.
@@ -161,6 +165,11 @@ impl SplitterConfig {
         )?;
         self.limits.validate()?;
         Ok(self.delivery.validate()?)
+    }
+
+    /// Returns the region of this process's group.
+    pub fn get_region(&self) -> Option<RegionName> {
+        self.regions.get_group_region(&self.group_name)
     }
 
     pub fn create_node_table(&self) -> NodeTable {

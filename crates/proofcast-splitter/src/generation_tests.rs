@@ -233,6 +233,7 @@ impl Group {
             seal_time: None,
             startup_header: Signed::sign(Default::default(), stream, &self.sealer.key),
             is_continuation: false,
+            region: None,
             next_block: self.sealer.next_block,
         };
         viewer.handle_timeout(now);

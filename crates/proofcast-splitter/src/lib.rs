@@ -23,6 +23,7 @@ mod message;
 mod move_claim;
 mod outbox;
 mod record;
+mod region_table;
 mod served_epoch;
 mod server_message;
 mod shard;
@@ -34,8 +35,8 @@ mod test_support;
 mod tick;
 
 pub use crate::admission::{
-    HandshakeDecision, HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status,
-    get_address_prefix,
+    HandshakeDecision, HandshakeRequest, PrefixBudget, compute_placement, compute_team_index,
+    decode_group_status, get_address_prefix,
 };
 pub use crate::audience_figures::{AudienceFigures, Breakdown};
 pub use crate::config::{ConfigError, Limits, SplitterConfig};
@@ -47,6 +48,7 @@ pub use crate::event::{
 pub use crate::experiments::{Experiments, Schedule};
 pub use crate::load_budget::{Cost, LoadState, SpareLoad};
 pub use crate::match_tracker::MatchState;
+pub use crate::region_table::{RegionConflict, RegionLookup, RegionTable};
 pub use crate::server_message::MAX_SERVER_MESSAGE_SIZE;
 pub use crate::status::{
     GroupStatus, ProcessState, ProcessStatus, Readiness, RenditionStatus, SplitterCounters,

@@ -4,10 +4,12 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use proofcast_proto::wire::{AccountEvidence, AccountSeal, MeshRole, NatBehavior};
-use proofcast_proto::{AccountId, MatchNumber, PeerId, RenditionIndex, SessionId, Slot};
+use proofcast_proto::{
+    AccountId, MatchNumber, PeerId, RegionName, RenditionIndex, SessionId, Slot,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::admission::SourceAddress;
+use crate::admission::{SourceAddress, TeamPool};
 
 /// A splitter draws the sessions at random, so no viewer can make their hashes collide.
 pub type SessionMap<Value> = foldhash::HashMap<SessionId, Value>;
@@ -42,6 +44,10 @@ pub struct MemberRecord {
     pub max_peer_count: Option<u16>,
     /// That of its whole team.
     pub rendition: RenditionIndex,
+    /// That of the address from which it was admitted.
+    pub region: Option<RegionName>,
+    /// That of its whole team. It differs from `region` for a monitor, and while the group has no team for that.
+    pub team_region: Option<RegionName>,
     /// Drawn at each entry into a team.
     pub nonce: u32,
     pub state: MemberState,
@@ -115,6 +121,17 @@ impl MemberRecord {
         self.source.map(SourceAddress::prefix)
     }
 
+    pub fn get_pool(&self) -> TeamPool {
+        TeamPool {
+            rendition: self.rendition,
+            region: self.team_region,
+        }
+    }
+
+    pub fn set_pool(&mut self, pool: TeamPool) {
+        (self.rendition, self.team_region) = (pool.rendition, pool.region);
+    }
+
     /// Returns the hash that selects the member's team.
     pub fn get_team_hash(&self) -> u64 {
         (self.ordinal).map_or(self.placement_hash, |ordinal| ordinal.team_hash)
@@ -141,6 +158,8 @@ impl MemberRecord {
             is_hosted: false,
             max_peer_count: None,
             rendition: RenditionIndex::LOWEST,
+            region: None,
+            team_region: None,
             nonce: 0,
             state: MemberState::default(),
         }

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 use proofcast_media::RenditionFault;
-use proofcast_proto::Epoch;
 use proofcast_proto::wire::DatagramCounts;
 use proofcast_proto::wire::DeliveryMode;
+use proofcast_proto::{Epoch, RegionName};
 
 use crate::audience_figures::Breakdown;
 use crate::match_tracker::MatchState;
@@ -20,6 +20,12 @@ pub struct SplitterStatus {
     /// Empty for the default stream.
     #[serde(default)]
     pub stream_name: String,
+    /// That of this process's group.
+    #[serde(default)]
+    pub region: Option<RegionName>,
+    /// By name, the region of each known group that has one.
+    #[serde(default)]
+    pub group_regions: BTreeMap<String, RegionName>,
     /// Whether the process has a feed and the store. Otherwise it is an edge.
     #[serde(default)]
     pub is_core: bool,
@@ -190,6 +196,9 @@ pub struct TeamStatus {
     /// An index into [`SplitterStatus::renditions`].
     #[serde(default)]
     pub rendition_index: usize,
+    /// That of its members.
+    #[serde(default)]
+    pub region: Option<RegionName>,
     pub mode: DeliveryMode,
     pub viewer_count: usize,
     pub monitor_count: usize,

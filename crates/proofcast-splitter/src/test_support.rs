@@ -31,6 +31,7 @@ pub fn create_config(server_index: usize) -> SplitterConfig {
         is_core: true,
         other_nodes: Vec::new(),
         ticket_verifier: None,
+        regions: Default::default(),
         first_block_sequence: 0,
         ladder: Default::default(),
         limits: Limits::default(),

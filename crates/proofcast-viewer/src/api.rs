@@ -271,6 +271,9 @@ pub struct ViewerStatus {
     /// The stream's renditions, lowest first.
     #[serde(default)]
     pub renditions: Vec<RenditionStatus>,
+    /// The region in which the splitter has located the viewer, if any.
+    #[serde(default)]
+    pub region: Option<String>,
     /// The number of members in the team, the viewer included.
     pub team_size: usize,
     /// The number of teammates from which datagrams arrive.

@@ -760,6 +760,7 @@ impl ViewerProtocol for Viewer {
             rendition: self.session.get_rendition_name(),
             rendition_reason: self.session.get_rendition_reason(),
             renditions: self.session.list_renditions(),
+            region: self.session.get_region_name(),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),
             reachable_peer_count: self.peers.reachable_slots().len(),
             uplink_kbps: self.egress.uplink().capacity_kbps(),

@@ -139,6 +139,7 @@ mod tests {
             delivery: DeliveryParameters::default(),
             start_block: block,
             is_continuation: false,
+            region: None,
             start_block_sealed_at: Time::ZERO,
             seal_time: None,
             startup_header: Signed::sign(Default::default(), stream, &key),

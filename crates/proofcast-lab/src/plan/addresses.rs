@@ -26,6 +26,12 @@ pub(super) struct AddressMap {
     prefix_count: usize,
 }
 
+/// Returns the network of the peers of the region at `index`, in CIDR notation.
+pub(super) fn get_region_network(index: usize) -> String {
+    let prefix_length = 8 + MAX_REGION_COUNT.ilog2();
+    format!("10.{}.0.0/{prefix_length}", index * 256 / MAX_REGION_COUNT)
+}
+
 impl AddressRange {
     /// Returns the address at `index`, which wraps around.
     pub fn get_address(&self, index: u32) -> SocketAddr {

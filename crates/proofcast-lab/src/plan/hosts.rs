@@ -143,6 +143,7 @@ impl Plan {
                 .filter(|index| self.hosts[*index].group_index != host.group_index)
                 .map(|index| self.create_node_entry(index))
                 .collect(),
+            regions: self.create_region_table(),
             ticket_verifier: None,
             first_block_sequence: ChunkNumber(scenario.stream.first_chunk_number)
                 .block()

@@ -1,5 +1,8 @@
 //! The region of each node.
 
+use proofcast_splitter::RegionTable;
+
+use super::addresses::get_region_network;
 use super::{Node, Plan};
 
 impl Plan {
@@ -14,6 +17,26 @@ impl Plan {
                 .region
                 .as_ref()?,
         })
+    }
+
+    /// Returns the product's `[regions]`. A group is in the region of its first host.
+    pub fn create_region_table(&self) -> RegionTable {
+        let mut table = RegionTable::default();
+        for (index, region) in self.scenario.regions.iter().enumerate() {
+            // A scenario's names have no limits.
+            let name = (region.name.parse().or(format!("region-{index}").parse()))
+                .expect("a numbered name is valid");
+            let group_names = (self.list_region_hosts(&region.name))
+                .filter(|index| self.hosts[*index].server_index == 0)
+                .map(|index| self.create_node_entry(index).group_name);
+            for group_name in group_names {
+                (table.add_group(&group_name, name)).expect("a group has one first host");
+            }
+            let network = get_region_network(index).parse();
+            (table.add_network(network.expect("it is in CIDR notation"), name))
+                .expect("the regions' networks are disjoint");
+        }
+        table
     }
 
     /// Yields the indices of the hosts in the region called `name`.

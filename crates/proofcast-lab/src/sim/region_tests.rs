@@ -172,7 +172,7 @@ fn congested_link_between_core_groups_rarely_changes_the_epoch() {
         "deployment.splitter_host_count=2",
         "deployment.standby_host_count=0",
         "deployment.max_team_count=2",
-        "regions.1.transit_kbps=8000",
+        "regions.1.transit_kbps=3000",
     ]);
     let change_count = report.to_string().matches("is active in epoch").count();
     assert!(change_count <= 6, "the sealers alternate: {change_count}");

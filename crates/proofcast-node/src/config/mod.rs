@@ -2,6 +2,7 @@
 
 mod init;
 mod position;
+mod regions;
 mod spool;
 mod ticket_keys;
 mod tickets;
@@ -13,12 +14,13 @@ use std::time::SystemTime;
 use std::{fmt, io};
 
 use proofcast_proto::cache::CdnUrl;
-use proofcast_proto::{Role, StreamId, StreamLink, StreamLinkError, StreamName};
-use proofcast_splitter::{DeliveryConfig, Limits, NodeEntry, SplitterConfig};
+use proofcast_proto::{RegionName, Role, StreamId, StreamLink, StreamLinkError, StreamName};
+use proofcast_splitter::{DeliveryConfig, Limits, NodeEntry, RegionTable, SplitterConfig};
 use proofcast_store::{Scope, Store, StoreConfig, StoreError};
 use serde::{Deserialize, Deserializer};
 
 pub use self::init::{CONFIG_FILE_NAME, LINK_FILE_NAME, ROOT_KEY_FILE_NAME, initialize_directory};
+pub use self::regions::RegionConfig;
 pub use self::tickets::{TicketAlgorithm, TicketConfig};
 use crate::Clock;
 use crate::key_file::{KeyFileError, KeyKind, load_certificate, load_key};
@@ -51,6 +53,8 @@ pub struct ConfigFile {
     pub groups: BTreeMap<String, Vec<String>>,
     #[serde(default)]
     pub private_addresses: BTreeMap<String, String>,
+    #[serde(default)]
+    pub regions: BTreeMap<RegionName, RegionConfig>,
     pub store: StoreConfig,
     pub tickets: Option<TicketConfig>,
     pub browsers: Option<BrowserConfig>,
@@ -103,6 +107,11 @@ impl ConfigFile {
 
     pub fn is_core_group(&self, name: &str) -> bool {
         (self.core_groups.as_ref()).is_none_or(|names| names.iter().any(|core| core == name))
+    }
+
+    pub fn load_regions(&self) -> Result<RegionTable, ConfigFileError> {
+        regions::create_table(&self.regions, &self.groups)
+            .map_err(|cause| ConfigFileError::new_invalid(&self.path, cause))
     }
 
     pub fn open_store(&self) -> Result<Box<dyn Store>, StoreError> {
@@ -172,6 +181,7 @@ impl ConfigFile {
                 name: entry.host_port.clone(),
                 is_core: self.is_core_group(&entry.group_name),
             })),
+            regions: self.load_regions()?,
             ticket_verifier: self
                 .tickets
                 .as_ref()
@@ -291,6 +301,7 @@ impl ConfigFile {
             )?;
             self.create_link()?;
         }
+        regions::create_table(&self.regions, &self.groups)?;
         self.store.validate()?;
         self.limits.validate()?;
         Ok(self.delivery.validate()?)

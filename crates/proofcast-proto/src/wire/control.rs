@@ -255,6 +255,8 @@ pub struct Welcome {
     /// Whether `start_block` was selected by the position in [`Join::played`].
     pub is_continuation: bool,
     pub next_block: BlockId,
+    /// That of the viewer's address.
+    pub region: Option<crate::RegionName>,
 }
 
 /// A splitter's word that it now serves the viewer's team.

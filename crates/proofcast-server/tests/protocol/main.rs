@@ -24,6 +24,7 @@ mod network;
 mod offers;
 mod path_changes;
 mod real_encodes;
+mod regions;
 mod renditions;
 mod revocation;
 mod robustness;

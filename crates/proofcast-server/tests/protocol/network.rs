@@ -73,6 +73,8 @@ pub struct Network {
     pub paused_index: Option<usize>,
     /// Maps each splitter's address to the only one at which viewer 0 exchanges datagrams with it.
     pub translate_address: fn(SocketAddr) -> SocketAddr,
+    /// Returns the source address of a viewer's connections, by its index.
+    pub get_connection_address: fn(usize) -> SocketAddr,
     /// Changes the config of each new viewer, by its index.
     pub configure_viewer: fn(usize, &mut ViewerConfig),
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
@@ -222,6 +224,7 @@ impl Network {
                 other_nodes: Vec::from_iter(
                     entries.iter().filter(|other| !is_in_group(other)).cloned(),
                 ),
+                regions: Default::default(),
                 ticket_verifier: None,
                 first_block_sequence: 0,
                 ladder: Default::default(),
@@ -268,6 +271,7 @@ impl Network {
             unreachable_index: None,
             paused_index: None,
             translate_address: |address| address,
+            get_connection_address: get_viewer_address,
             configure_viewer: |_, _| {},
             connections: Vec::new(),
             source: Vec::new(),
@@ -785,7 +789,7 @@ impl Network {
                 self.now - self.splitter_clock_lag,
                 id,
                 ConnectionEvent::Opened {
-                    address: get_viewer_address(index),
+                    address: (self.get_connection_address)(index),
                     peer_id: create_identity(index).public_key(),
                     queue_delay: Duration::ZERO,
                 },

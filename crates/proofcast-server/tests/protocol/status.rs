@@ -304,6 +304,7 @@ fn splitter_is_not_ready_after_its_certificate_expires() {
         server_names: Vec::new(),
         is_core: true,
         other_nodes: Vec::new(),
+        regions: Default::default(),
         ticket_verifier: None,
         first_block_sequence: 0,
         ladder: Default::default(),

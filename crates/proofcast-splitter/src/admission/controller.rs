@@ -7,8 +7,8 @@ use proofcast_cluster::records::{BanSet, TicketUse, TicketVerifier};
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{
-    AccountId, MatchNumber, PeerId, RenditionIndex, RevocationList, Role, SessionId, StreamId,
-    Time, millis,
+    AccountId, MatchNumber, PeerId, RegionName, RenditionIndex, RevocationList, Role, SessionId,
+    StreamId, Time, millis,
 };
 
 use super::bans::{Backoff, BanDebts};
@@ -23,6 +23,7 @@ use crate::config::SplitterConfig;
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::MatchState;
 use crate::record::Joiner;
+use crate::region_table::RegionTable;
 
 /// Each join costs a roster, and a key agreement at every teammate.
 const REJOINS_PER_SECOND: f64 = 0.2;
@@ -35,7 +36,7 @@ pub struct AdmissionController {
     stream: StreamId,
     placement_secret: [u8; 32],
     ticket_verifier: Option<TicketVerifier>,
-
+    regions: RegionTable,
     prefix_fairness: bool,
     new_identity_limiter: JoinLimiter,
     /// Without it, a prefix could keep any number of identities known, to have them banned at once.
@@ -58,6 +59,7 @@ pub struct Applicant {
     pub peer_id: PeerId,
     pub account: Option<AccountId>,
     pub placement_hash: u64,
+    pub region: Option<RegionName>,
     /// `None` if the limits on prefixes do not apply to the viewer.
     pub source: Option<SourceAddress>,
     pub is_monitor: bool,
@@ -121,7 +123,7 @@ impl AdmissionController {
             stream: config.stream,
             placement_secret: config.placement_secret,
             ticket_verifier: config.ticket_verifier.clone(),
-
+            regions: config.regions.clone(),
             prefix_fairness: limits.prefix_fairness,
             new_identity_limiter: JoinLimiter::new(limits),
             returning_identity_limiter: JoinLimiter::default(),
@@ -197,7 +199,7 @@ impl AdmissionController {
                 if !(applicant.is_monitor && has_vacancy)
                     && let Some(addresses) = directory.select_other_group(
                         now,
-                        applicant.placement_hash,
+                        (applicant.region, applicant.placement_hash),
                         has_vacancy,
                         &request.join.failed_addresses,
                     )
@@ -328,6 +330,7 @@ impl AdmissionController {
             peer_id,
             account,
             placement_hash: compute_placement_hash(&self.placement_secret, peer_id, account),
+            region: self.regions.find_region(connection.address.ip()),
             source: SourceAddress::new(connection.address.ip())
                 .filter(|_| self.prefix_fairness && account.is_none() && !is_monitor),
             is_monitor,

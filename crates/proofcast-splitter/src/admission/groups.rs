@@ -140,6 +140,7 @@ impl Admission {
             addresses: self.addresses.list_addresses(),
             has_vacancy: can_admit && self.has_vacancy(now),
             max_hosted_size: max_hosted_size * usize::from(self.can_host(now)),
+            region: self.directory.own_region(),
             status,
             failure_counts: self.joins.failure_counts().clone(),
         };

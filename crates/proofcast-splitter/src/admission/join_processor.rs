@@ -386,6 +386,8 @@ fn host_member(
 /// Returns the teams in which a liveness check may find a vacancy for `applicant`.
 fn list_checked_teams(applicant: Applicant, membership: &Membership) -> Vec<usize> {
     let (placement, teams) = (membership.placement(), membership.members().teams());
-    let choices = placement.list_team_choices(applicant.rendition, applicant.placement_hash);
+    let pools = (placement.layout).list_pools(applicant.rendition, applicant.region);
+    let choices =
+        pools.flat_map(|pool| placement.list_team_choices(pool, applicant.placement_hash));
     select_checked_teams(choices.map(|index| (index, teams[index].member_count())))
 }

@@ -7,12 +7,12 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use proofcast_proto::{
-    AccountId, MAX_RENDITION_COUNT, MatchNumber, PeerId, RenditionIndex, SessionId, Slot, Time,
-    millis,
+    AccountId, MatchNumber, PeerId, RenditionIndex, SessionId, Slot, Time, millis,
 };
 
 use super::departure_log::DepartureLog;
 use super::prefix_table::PrefixTable;
+use super::team_layout::TeamPool;
 use crate::record::{AccountLink, Location, MemberRecord, MemberState, PrefixOrdinal};
 use crate::server_message::TeamUpdate;
 use crate::slot_map::SlotMap;
@@ -38,7 +38,8 @@ pub struct MemberTable {
     prefixes: PrefixTable,
     /// The member count of each match that has any.
     match_counts: BTreeMap<MatchNumber, usize>,
-    rendition_counts: [usize; MAX_RENDITION_COUNT],
+    /// The member count of each pool that has any.
+    pool_counts: BTreeMap<TeamPool, usize>,
     departures: DepartureLog,
 }
 
@@ -49,7 +50,7 @@ pub struct TeamRecords {
     monitor_count: usize,
     hosted_count: usize,
     /// Of the member that has entered last.
-    rendition: RenditionIndex,
+    pool: TeamPool,
     /// The member count of each prefix that has any.
     prefix_counts: HashMap<IpAddr, usize>,
     /// The slots whose records the standbys have not been sent.
@@ -67,7 +68,11 @@ impl TeamRecords {
     }
 
     pub fn rendition(&self) -> RenditionIndex {
-        self.rendition
+        self.pool.rendition
+    }
+
+    pub fn pool(&self) -> TeamPool {
+        self.pool
     }
 
     pub fn hosted_count(&self) -> usize {
@@ -118,7 +123,17 @@ impl MemberTable {
     }
 
     pub fn count_rendition_members(&self, rendition: RenditionIndex) -> usize {
-        self.rendition_counts[rendition.as_usize()]
+        let counts = (self.pool_counts.iter()).filter(|(pool, _)| pool.rendition == rendition);
+        counts.map(|(_, count)| count).sum()
+    }
+
+    pub fn count_pool_members(&self, pool: TeamPool) -> usize {
+        self.pool_counts.get(&pool).copied().unwrap_or(0)
+    }
+
+    /// Yields the pools that have members.
+    pub fn list_pools(&self) -> impl Iterator<Item = TeamPool> {
+        self.pool_counts.keys().copied()
     }
 
     pub fn count_monitors(&self) -> usize {
@@ -234,8 +249,8 @@ impl MemberTable {
             *team.prefix_counts.entry(prefix).or_default() += 1;
         }
         team.monitor_count += usize::from(record.is_monitor);
-        team.rendition = record.rendition;
-        self.rendition_counts[record.rendition.as_usize()] += 1;
+        team.pool = record.get_pool();
+        *self.pool_counts.entry(team.pool).or_default() += 1;
         team.hosted_count += usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         team.records.insert(location.slot, (record, now));
@@ -256,7 +271,9 @@ impl MemberTable {
             self.match_counts.insert(record.match_number, count - 1);
         }
         team.monitor_count -= usize::from(record.is_monitor);
-        self.rendition_counts[record.rendition.as_usize()] -= 1;
+        if let Some(count @ 2..) = self.pool_counts.remove(&record.get_pool()) {
+            self.pool_counts.insert(record.get_pool(), count - 1);
+        }
         team.hosted_count -= usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         self.peer_sessions.remove(&record.peer_id);

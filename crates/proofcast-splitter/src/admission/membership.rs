@@ -137,6 +137,7 @@ impl Membership {
             peer_id,
             account,
             placement_hash,
+            region,
             source,
             is_monitor,
             is_receive_only,
@@ -197,19 +198,21 @@ impl Membership {
             is_hosted: false,
             max_peer_count,
             rendition,
+            region,
+            team_region: region,
             nonce: self.random.random(),
             state: MemberState::default(),
         };
         let renditions = Vec::from_iter(self.placement.layout.list_renditions(rendition));
         let vacancy = renditions.iter().find_map(|rendition| {
             record.rendition = *rendition;
-            self.find_vacancy(&record, outbox)
+            self.find_vacancy(&mut record, outbox)
         });
         let vacant_index = match vacancy {
             Some(index) => index,
             None if may_evict => {
                 let index = self.evict_member(now, record.get_prefix(), &renditions, outbox)?;
-                record.rendition = self.members.teams()[index].rendition();
+                record.set_pool(self.members.teams()[index].pool());
                 index
             }
             None => return Err(Refusal::AtCapacity),
@@ -257,14 +260,14 @@ impl Membership {
             }
             self.remove_member(now, known.session, None, outbox);
         }
-        let record = MemberRecord {
+        let mut record = MemberRecord {
             ordinal: self.select_ordinal(&record),
             nonce: self.random.random(),
             is_hosted: false,
             ..record
         };
         let peer_id = record.peer_id;
-        let Some(team_index) = self.find_vacancy(&record, outbox) else {
+        let Some(team_index) = self.find_vacancy(&mut record, outbox) else {
             return false;
         };
         self.insert_member(now, self.find_free_location(team_index), record, outbox);
@@ -508,10 +511,12 @@ impl Membership {
                     && !has_moved
                     && redirect_count < MAX_REDIRECTS_PER_TICK
                     && self.random.random_bool(DRAIN_PROBABILITY)
-                    && let Some(addresses) =
-                        input
-                            .directory
-                            .select_other_group(now, record.placement_hash, false, &[])
+                    && let Some(addresses) = input.directory.select_other_group(
+                        now,
+                        (record.region, record.placement_hash),
+                        false,
+                        &[],
+                    )
                     && self
                         .redirects
                         .try_redirect(now, team_index, record.session, &self.members)
@@ -666,6 +671,9 @@ impl Membership {
             self.members.set_ordinal(record.session, Some(ordinal));
             return false;
         }
+        if record.team_region != record.region && !record.is_monitor && !record.is_hosted {
+            self.open_own_team(record, outbox);
+        }
         let Some(assignment) = (self.placement).poll_move(
             now,
             &self.members,
@@ -752,9 +760,13 @@ impl Membership {
             team_index,
         });
         self.members.take_record(record.session);
+        let pool = self.placement.layout.find_pool(team_index);
         let record = MemberRecord {
             nonce,
             is_hosted: false,
+            team_region: pool.map_or(self.members.teams()[team_index].pool().region, |pool| {
+                pool.region
+            }),
             ..record
         };
         self.members.insert_record(now, location, record);

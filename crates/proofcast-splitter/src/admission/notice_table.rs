@@ -9,7 +9,7 @@ use proofcast_proto::{SessionId, Time, millis};
 use rand::Rng;
 
 use super::arrivals::TOKEN_LIFETIME;
-use super::directory::Directory;
+use super::directory::{Directory, MAX_HOST_COUNT};
 use crate::group_addresses::{AddressVersion, GroupAddresses};
 use crate::move_claim::{MoveClaim, TeamId};
 use crate::outbox::Outbox;
@@ -141,6 +141,8 @@ impl SentNotices {
         if directory_version == AddressVersion::default() {
             return;
         }
+        let list_groups =
+            || directory.list_fallback_groups(location.team_index, record.team_region);
         match &self.token {
             Some(sent)
                 if (sent.directory_version, sent.location) == (directory_version, location) =>
@@ -156,8 +158,7 @@ impl SentNotices {
                 }
             }
             _ => {
-                let groups = directory.list_fallback_groups(location.team_index);
-                let addresses = groups.map(|(_, addresses)| addresses.clone());
+                let addresses = list_groups().map(|group| group.addresses.clone());
                 outbox.send_notice(record.session, Notice::OtherGroups(addresses.collect()));
             }
         }
@@ -172,7 +173,7 @@ impl SentNotices {
                 group: directory.own_group(),
                 index: location.team_index,
             },
-            hosts: directory.list_hosts(location.team_index),
+            hosts: Vec::from_iter(list_groups().take(MAX_HOST_COUNT).map(|group| group.id)),
             team_size: context.team_size,
             slot: location.slot,
             issued_at_unix_s: context.unix_time_s,

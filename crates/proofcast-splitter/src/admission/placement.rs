@@ -9,16 +9,17 @@ use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 
 use proofcast_proto::wire::encode_message;
-use proofcast_proto::{AccountId, PeerId, RenditionIndex, SessionId, Slot, Time};
+use proofcast_proto::{AccountId, PeerId, RegionName, SessionId, Slot, Time};
 use rand::Rng;
 
 use super::arrivals::Arrivals;
 use super::member_table::MemberTable;
 use super::notice_table::NoticeTable;
 use super::shard_lags::ShardLags;
-use super::team_layout::TeamLayout;
+use super::team_layout::{TeamLayout, TeamPool};
 use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
+use crate::region_table::RegionTable;
 use crate::team::SETTLING_TIME;
 
 /// A team that is small enough to be fed directly can take this many moves at once.
@@ -57,12 +58,53 @@ pub struct Placement {
     move_times: HashMap<usize, VecDeque<Time>>,
 }
 
+/// How well a group suits a viewer or a team, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Affinity {
+    /// The operator has kept the group out of the regions, as for core nodes that serve no viewers.
+    Unassigned,
+    Remote,
+    Local,
+}
+
 /// The team that a member is to enter.
 #[derive(Clone, Copy)]
 pub struct Assignment {
     pub team_index: usize,
     /// A member that has to leave that team first, with the index of its destination.
     pub displaced: Option<(SessionId, usize)>,
+}
+
+/// Returns the group of `group_names` in which a viewer at `address` belongs while all have room, and its
+/// team there under the conditions of [`compute_team_index`]. Returns `None` without groups.
+pub fn compute_placement<'a>(
+    placement_secret: &[u8; 32],
+    regions: &RegionTable,
+    group_names: impl IntoIterator<Item = &'a str>,
+    address: IpAddr,
+    peer_id: PeerId,
+    account: Option<AccountId>,
+    team_count: usize,
+) -> Option<(&'a str, usize)> {
+    let placement_hash = compute_placement_hash(placement_secret, peer_id, account);
+    let viewer = (regions.find_region(address), placement_hash);
+    let groups = (group_names.into_iter()).map(|name| (name, regions.get_group_region(name), name));
+    let group_name = select_group(placement_secret, viewer, groups)?;
+    let team_index = compute_team_index(placement_secret, peer_id, account, team_count);
+    Some((group_name, team_index))
+}
+
+/// Returns the value of the group in which a viewer belongs. `groups` yields names, regions and values.
+pub fn select_group<'a, T>(
+    placement_secret: &[u8; 32],
+    (region, placement_hash): (Option<RegionName>, u64),
+    groups: impl Iterator<Item = (&'a str, Option<RegionName>, T)>,
+) -> Option<T> {
+    let group = groups.max_by_key(|(name, group_region, _)| {
+        let rank = compute_group_rank(placement_secret, placement_hash, name);
+        (Affinity::new(region, *group_region), rank)
+    });
+    group.map(|(.., value)| value)
 }
 
 /// Returns the team in which a viewer belongs while `team_count` teams are open. It holds for a
@@ -108,7 +150,7 @@ impl Placement {
             arrivals: Arrivals::default(),
             secret: config.placement_secret,
             limits: config.limits.clone(),
-            layout: TeamLayout::new(&config.limits),
+            layout: TeamLayout::new(config),
             absent_counts: Vec::new(),
             shard_lags: ShardLags::default(),
             move_times: HashMap::new(),
@@ -157,13 +199,13 @@ impl Placement {
         (self.count_vacancies(members)).saturating_sub(self.arrivals.count_awaited_members())
     }
 
-    /// Yields the open teams of `rendition`, starting at the one that the hash selects.
+    /// Yields the open teams of `pool`, starting at the one that the hash selects.
     pub fn list_team_choices(
         &self,
-        rendition: RenditionIndex,
+        pool: TeamPool,
         placement_hash: u64,
     ) -> impl Iterator<Item = usize> {
-        let indices = &self.layout.open_teams()[rendition];
+        let indices = self.layout.get_open_teams(pool);
         let (before, after) = indices.split_at(select_bucket(placement_hash, indices.len()));
         after.iter().chain(before).copied()
     }
@@ -234,12 +276,11 @@ impl Placement {
         };
         // A prefix's further members would be a large share of a team that has just opened. They
         // enter the team that their hash selected before, and move at everyone else's rate.
-        let indices = &self.layout.open_teams()[record.rendition];
+        let indices = self.layout.get_open_teams(record.get_pool());
         if indices.is_empty() {
             return Assignment::to_vacancy(vacant_index);
         }
-        let min_member_count =
-            members.count_rendition_members(record.rendition) / indices.len() / 2;
+        let min_member_count = members.count_pool_members(record.get_pool()) / indices.len() / 2;
         let mut bucket = select_bucket(record.get_team_hash(), indices.len());
         let has_other_members = members.prefixes().count_members(prefix) > 0;
         while has_other_members
@@ -266,10 +307,13 @@ impl Placement {
         .unwrap_or(Assignment::to_vacancy(vacant_index))
     }
 
-    /// Returns the first choice with a vacancy. A monitor goes where monitors are fewest.
+    /// Returns the first choice with a vacancy in the pool of `record`. A monitor goes where monitors are
+    /// fewest, in any region.
     pub fn select_team(&self, members: &MemberTable, record: &MemberRecord) -> Option<usize> {
         let teams = members.teams();
-        let mut indices = (self.list_team_choices(record.rendition, record.get_team_hash()))
+        let pools = self.layout.list_pools(record.rendition, record.team_region);
+        let mut indices = (pools.filter(|pool| record.is_monitor || *pool == record.get_pool()))
+            .flat_map(|pool| self.list_team_choices(pool, record.get_team_hash()))
             .filter(|index| self.has_team_vacancy(members, *index));
         if record.is_monitor {
             indices.min_by_key(|index| teams[*index].monitor_count())
@@ -324,9 +368,20 @@ impl Placement {
         {
             return None;
         }
-        if !self.layout.is_open(team_index) {
-            let vacant_index = self.select_team(members, record)?;
-            return Some(self.assign_team(members, record, vacant_index, notices, random));
+        let is_open = self.layout.is_open(team_index);
+        // A member in a team of another region leaves it for its own. A closed team's members take any.
+        let pools = (self.layout.list_pools(record.rendition, record.region)).filter(|pool| {
+            !is_open || (pool.region == record.region && *pool != record.get_pool())
+        });
+        for pool in pools.filter(|_| !(is_open && record.is_monitor)) {
+            let mut record = record.clone();
+            record.set_pool(pool);
+            if let Some(vacant_index) = self.select_team(members, &record) {
+                return Some(self.assign_team(members, &record, vacant_index, notices, random));
+            }
+        }
+        if !is_open {
+            return None;
         }
         if record.is_monitor {
             return (self.select_team(members, record))
@@ -335,7 +390,9 @@ impl Placement {
                 })
                 .map(Assignment::to_vacancy);
         }
-        let hashed_index = self.list_team_choices(record.rendition, team_hash).next()?;
+        let hashed_index = self
+            .list_team_choices(record.get_pool(), team_hash)
+            .next()?;
         if hashed_index == team_index || self.shard_lags.is_overloaded(hashed_index) {
             return None;
         }
@@ -360,6 +417,16 @@ impl Placement {
         members.teams()[team_index].member_count() < capacity + absent_count.min(capacity / 4 + 2)
             && !self.arrivals.contains_index(team_index)
             && !self.shard_lags.is_stalled(team_index)
+    }
+}
+
+impl Affinity {
+    pub fn new(region: Option<RegionName>, group_region: Option<RegionName>) -> Self {
+        match group_region {
+            _ if group_region == region => Self::Local,
+            Some(_) => Self::Remote,
+            None => Self::Unassigned,
+        }
     }
 }
 

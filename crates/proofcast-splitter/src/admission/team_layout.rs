@@ -1,11 +1,15 @@
-//! Which teams are open, and for which rendition. A team's members all play one rendition, and its index
-//! passes to another rendition only while it is empty.
+//! Which teams are open, and for which pool. A team's members are all of one pool, and its index passes to
+//! another pool only while it is empty.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use proofcast_proto::wire::Join;
-use proofcast_proto::{Catalog, MAX_RENDITION_COUNT, PerRendition, RenditionIndex};
+use proofcast_proto::{Catalog, RegionName, RenditionIndex};
+use serde::{Deserialize, Serialize};
 
+use super::arrivals::Arrivals;
 use super::member_table::{MemberTable, TeamRecords};
-use crate::config::{Limits, MAX_TEAM_COUNT};
+use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
 
 /// A team opens when the teams are this full on average, because hashing fills them unevenly.
 const SPLIT_FILL_RATIO: f64 = 0.92;
@@ -13,11 +17,20 @@ const SPLIT_FILL_RATIO: f64 = 0.92;
 /// A team closes when the others can absorb it and stay this empty, so that the count does not oscillate.
 const MERGE_FILL_RATIO: f64 = 0.75;
 
-/// The indices of each rendition's open teams, in the order of their opening.
-pub type OpenTeams = PerRendition<Vec<usize>>;
+/// The indices of each pool's open teams, in the order of their opening.
+pub type OpenTeams = BTreeMap<TeamPool, Vec<usize>>;
+
+/// The teams among which the secret hash selects: those of one rendition and one region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TeamPool {
+    pub rendition: RenditionIndex,
+    pub region: Option<RegionName>,
+}
 
 pub struct TeamLayout {
     limits: Limits,
+    /// That of this group.
+    region: Option<RegionName>,
     /// The other teams take no new members. They are hosted, or are being merged into these.
     open_teams: OpenTeams,
     /// By team index.
@@ -27,10 +40,11 @@ pub struct TeamLayout {
 }
 
 impl TeamLayout {
-    pub fn new(limits: &Limits) -> Self {
+    pub fn new(config: &SplitterConfig) -> Self {
         Self {
-            limits: limits.clone(),
-            open_teams: PerRendition::from_fn(MAX_RENDITION_COUNT, |_| Vec::new()),
+            limits: config.limits.clone(),
+            region: config.get_region(),
+            open_teams: OpenTeams::new(),
             is_open: vec![false; MAX_TEAM_COUNT as usize],
             catalog: None,
         }
@@ -38,6 +52,27 @@ impl TeamLayout {
 
     pub fn open_teams(&self) -> &OpenTeams {
         &self.open_teams
+    }
+
+    pub fn get_open_teams(&self, pool: TeamPool) -> &[usize] {
+        self.open_teams.get(&pool).map_or(&[], Vec::as_slice)
+    }
+
+    /// Yields the pools of `rendition` that a viewer of `region` may enter: its own, then the other open ones.
+    pub fn list_pools(
+        &self,
+        rendition: RenditionIndex,
+        region: Option<RegionName>,
+    ) -> impl Iterator<Item = TeamPool> {
+        let others = (self.open_teams.keys().copied())
+            .filter(move |pool| pool.rendition == rendition && pool.region != region);
+        std::iter::once(TeamPool { rendition, region }).chain(others)
+    }
+
+    /// Returns the pool for which the team at `team_index` is open.
+    pub fn find_pool(&self, team_index: usize) -> Option<TeamPool> {
+        let mut pools = self.open_teams.iter();
+        pools.find_map(|(pool, indices)| indices.contains(&team_index).then_some(*pool))
     }
 
     pub fn is_open(&self, team_index: usize) -> bool {
@@ -78,8 +113,8 @@ impl TeamLayout {
     /// Replicates the active splitter's teams.
     pub fn replace_open_teams(&mut self, open_teams: &OpenTeams) {
         self.is_open.fill(false);
-        for (rendition, indices) in self.open_teams.iter_mut() {
-            *indices = open_teams.get(rendition).cloned().unwrap_or_default();
+        self.open_teams.clone_from(open_teams);
+        for indices in self.open_teams.values_mut() {
             indices.retain(|index| {
                 (self.is_open.get_mut(*index))
                     .is_some_and(|is_open| !std::mem::replace(is_open, true))
@@ -87,36 +122,54 @@ impl TeamLayout {
         }
     }
 
-    /// Opens or closes at most one team of `rendition` to suit its members and `newcomer_count` more, or as
+    /// Opens or closes a team of each pool to suit its members.
+    pub fn resize_pools(&mut self, members: &MemberTable, arrivals: &Arrivals) {
+        let pools = (self.open_teams.keys().copied()).chain(members.list_pools());
+        for pool in BTreeSet::from_iter(pools.chain([self.get_main_pool()])) {
+            self.resize_pool(members, pool, 0, arrivals);
+        }
+    }
+
+    /// Opens or closes at most one team of `pool` to suit its members and `newcomer_count` more, or as
     /// many as [`Limits::min_team_count`] demands. The teams of `arrivals` would take nobody, and stay closed.
-    pub fn resize_rendition(
+    pub fn resize_pool(
         &mut self,
         members: &MemberTable,
-        rendition: RenditionIndex,
+        pool: TeamPool,
         newcomer_count: usize,
-        arrivals: &super::arrivals::Arrivals,
+        arrivals: &Arrivals,
     ) {
-        let count = self.select_team_count(members, rendition, newcomer_count);
-        for index in Vec::from_iter(self.open_teams[rendition].iter().copied().skip(count)) {
+        let count = self.select_team_count(members, pool, newcomer_count, arrivals);
+        let mut indices = self.open_teams.remove(&pool).unwrap_or_default();
+        for index in indices.drain(count.min(indices.len())..) {
             self.is_open[index] = false;
         }
-        self.open_teams[rendition].truncate(count);
-        let capacity = self.open_teams[rendition].len() * self.limits.team_capacity as usize;
+        let capacity = indices.len() * self.limits.team_capacity as usize;
         if newcomer_count > 0
-            && members.count_rendition_members(rendition) >= capacity
+            && members.count_pool_members(pool) >= capacity
             && self.list_closed_teams(members).next().is_none()
         {
-            self.close_empty_team(members, rendition);
+            self.close_empty_team(members);
         }
-        while self.open_teams[rendition].len() < count
-            && let Some(index) = self.list_closed_teams(members).find(|index| {
-                (members.teams().get(*index))
-                    .is_none_or(|team| team.member_count() == 0 || team.rendition() == rendition)
+        while indices.len() < count {
+            let get_team = |index: &usize| {
+                (members.teams().get(*index)).filter(|team| team.member_count() > 0)
+            };
+            let candidates = self.list_closed_teams(members).filter(|index| {
+                get_team(index).is_none_or(|team| team.pool() == pool)
                     && !arrivals.contains_index(*index)
-            })
-        {
+            });
+            // A pool that has only hosted teams needs no further index.
+            let Some(index) =
+                candidates.min_by_key(|index| indices.is_empty() && get_team(index).is_none())
+            else {
+                break;
+            };
             self.is_open[index] = true;
-            self.open_teams[rendition].push(index);
+            indices.push(index);
+        }
+        if !indices.is_empty() {
+            self.open_teams.insert(pool, indices);
         }
     }
 
@@ -133,12 +186,12 @@ impl TeamLayout {
         .into_iter()
     }
 
-    /// Frees an index for `rendition`, such as one that [`Limits::min_team_count`] has opened for another.
-    fn close_empty_team(&mut self, members: &MemberTable, rendition: RenditionIndex) {
+    /// Frees an index, such as one that [`Limits::min_team_count`] has opened.
+    fn close_empty_team(&mut self, members: &MemberTable) {
         let is_empty = |index: &usize| {
             (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
         };
-        for (_, indices) in (self.open_teams.iter_mut()).filter(|(other, _)| *other != rendition) {
+        for indices in self.open_teams.values_mut() {
             if let Some(position) = indices.iter().rposition(is_empty) {
                 self.is_open[indices.remove(position)] = false;
                 return;
@@ -149,20 +202,30 @@ impl TeamLayout {
     fn select_team_count(
         &self,
         members: &MemberTable,
-        rendition: RenditionIndex,
+        pool: TeamPool,
         newcomer_count: usize,
+        arrivals: &Arrivals,
     ) -> usize {
-        let (limits, count) = (&self.limits, self.open_teams[rendition].len());
+        let (limits, count) = (&self.limits, self.get_open_teams(pool).len());
         let closed_teams = (members.teams().iter().enumerate()).filter_map(|(index, team)| {
-            (team.rendition() == rendition && !self.is_open[index]).then_some(team)
+            (team.pool() == pool && !self.is_open[index]).then_some(team)
         });
         let hosted_count: usize = closed_teams.clone().map(TeamRecords::hosted_count).sum();
-        let viewer_count = members.count_rendition_members(rendition) + newcomer_count;
+        let viewer_count = members.count_pool_members(pool) + newcomer_count;
+        // An arriving team needs no open one, and monitors keep none open for another region.
+        let needs_open_team = |(index, team): (usize, &TeamRecords)| {
+            team.pool() == pool
+                && team.member_count()
+                    > team.monitor_count() * usize::from(pool.region != self.region)
+                && !arrivals.contains_index(index)
+        };
+        let is_unused =
+            newcomer_count == 0 && !members.teams().iter().enumerate().any(needs_open_team);
         let full_team_count =
             viewer_count.saturating_sub(hosted_count) as f64 / f64::from(limits.team_capacity);
         let merging_teams = closed_teams.filter(|team| team.member_count() > team.hosted_count());
         let is_merging = merging_teams.count() > count / 8;
-        let count = if viewer_count == 0 {
+        let count = if is_unused {
             count.saturating_sub(1)
         } else if full_team_count > (count as f64 * SPLIT_FILL_RATIO).max(1.0) {
             count + 1
@@ -171,15 +234,17 @@ impl TeamLayout {
         } else {
             count.max(1)
         };
-        let highest = self
-            .catalog
-            .as_ref()
-            .map_or(0, |catalog| catalog.renditions.rendition_count() - 1);
-        count.max(if rendition.as_usize() == highest {
-            limits.min_team_count as usize
-        } else {
-            0
-        })
+        count.max(limits.min_team_count as usize * usize::from(pool == self.get_main_pool()))
+    }
+
+    /// Returns the pool of the highest rendition in this group's region.
+    fn get_main_pool(&self) -> TeamPool {
+        let rendition_count =
+            (self.catalog.as_ref()).map_or(1, |catalog| catalog.renditions.rendition_count());
+        TeamPool {
+            rendition: RenditionIndex(rendition_count as u8 - 1),
+            region: self.region,
+        }
     }
 
     fn is_stopped(&self, rendition: RenditionIndex) -> bool {

@@ -160,6 +160,7 @@ impl CoordinatorView<'_> {
             startup_header: active.header()?.clone(),
             is_continuation: matches!(start_rule, StartRule::Continuation(_)),
             next_block: active.next_block(),
+            region: record.region,
         })
     }
 
@@ -200,6 +201,7 @@ impl CoordinatorView<'_> {
             .zip(&self.shard.teams)
             .map(|(team, summary)| TeamStatus {
                 rendition_index: team.rendition().as_usize(),
+                region: team.pool().region,
                 viewer_count: team.member_count(),
                 monitor_count: team.monitor_count(),
                 ..summary.status.clone()
@@ -210,6 +212,8 @@ impl CoordinatorView<'_> {
         let readiness = state.clone().with_catch_up(is_catching_up).readiness;
         SplitterStatus {
             stream_name: self.config.stream.name().as_str().to_owned(),
+            region: directory.own_region(),
+            group_regions: directory.list_group_regions(),
             // `Server` has these.
             is_core: false,
             is_sealer: false,

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{MoveRequest, MoveToken, Signal};
-use proofcast_proto::{BlockId, Time, millis};
+use proofcast_proto::{BlockId, RegionName, Time, millis};
 
 use super::{SplitterPaths, SplitterSession};
 use crate::messages::Recipient;
@@ -33,6 +33,8 @@ const ASSEMBLY_DURATION: Duration = millis(2_000);
 
 #[derive(Default)]
 pub(super) struct TeamMove {
+    /// The viewer's, which a move does not change.
+    pub region: Option<RegionName>,
     /// The addresses of each other group, in the order of the team's choice.
     groups: Vec<Vec<SocketAddr>>,
     token: Option<MoveToken>,
@@ -143,6 +145,10 @@ impl Attempt {
 }
 
 impl SplitterSession {
+    pub fn get_region_name(&self) -> Option<String> {
+        self.team_move.region.map(|region| region.to_string())
+    }
+
     /// Runs on each tick. Playback waits for `next_block`.
     pub(super) fn advance_move(&mut self, now: Time, next_block: BlockId) {
         let Some(paths) = &self.paths else { return };

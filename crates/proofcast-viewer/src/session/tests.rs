@@ -83,6 +83,7 @@ fn create_welcome(epoch: u32) -> SplitterMessage {
         seal_time: None,
         startup_header: Signed::sign(Default::default(), get_stream(), &create_key(EPOCH_KEY)),
         is_continuation: false,
+        region: None,
         next_block: BlockId::new(Epoch(epoch), 1),
     }))
 }

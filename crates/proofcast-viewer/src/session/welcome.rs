@@ -146,6 +146,7 @@ impl SplitterSession {
         if !self.uses_udp || (has_lost_tunnel && self.media_connections.has_delivered()) {
             self.media_connections.record_welcome(now);
         }
+        self.team_move.region = welcome.region;
         self.team_move.follow_splitter(now, address, paths);
         paths.handle_welcome(now, address, welcome);
         self.prober = AddressProber::new(welcome.standbys.len());

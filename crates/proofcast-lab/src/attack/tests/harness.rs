@@ -115,6 +115,7 @@ impl Harness {
             delivery: proofcast_proto::DeliveryParameters::default(),
             start_block: first_block,
             is_continuation: false,
+            region: None,
             start_block_sealed_at: now,
             seal_time: None,
             startup_header: Signed::sign(Default::default(), stream, &key),

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{RegionName, Time, millis};
 
 pub use self::exchange::DirectoryMessage;
 use self::exchange::{Exchange, GroupReport};
 pub use self::record::{FailureCounts, GroupRecord, decode_group_status};
 use self::record::{is_of_earlier_release, is_streaming};
-use super::placement::compute_group_rank;
+use super::placement::{Affinity, compute_group_rank, select_group};
 use crate::config::SplitterConfig;
 use crate::group_addresses::AddressVersion;
 use crate::move_claim::{GroupId, MoveClaim};
@@ -34,11 +34,15 @@ const FAILURE_REPORT_DELAY: Duration = millis(2_500);
 const FAILURE_REPORT_LIFETIME: Duration = millis(120_000);
 
 /// A team whose first this many hosts are all lost or full does not move whole.
-const MAX_HOST_COUNT: usize = 6;
+pub const MAX_HOST_COUNT: usize = 6;
+
+/// A team tries this many hosts of its region before the others, so that it also moves when all of those are lost.
+const LOCAL_HOST_COUNT: usize = 2;
 
 pub struct Directory {
     own_name: String,
     own_group: GroupId,
+    own_region: Option<RegionName>,
     placement_secret: [u8; 32],
     pub exchange: Exchange,
     groups: BTreeMap<GroupId, Entry>,
@@ -57,11 +61,18 @@ pub struct Directory {
     isolated_since: Option<Time>,
     /// When another group last passed on a viewer's report that this group had failed it.
     failure_reported_at: Option<Time>,
-    /// The other groups with their addresses, in a secret order. The first `host_count` can host any team.
-    fallback_groups: Vec<(GroupId, Vec<SocketAddr>)>,
+    /// The other groups, in a secret order. The first `host_count` can host any team.
+    fallback_groups: Vec<FallbackGroup>,
     host_count: usize,
     /// Changes with those two.
     address_version: AddressVersion,
+}
+
+#[derive(PartialEq)]
+pub struct FallbackGroup {
+    pub id: GroupId,
+    pub addresses: Vec<SocketAddr>,
+    region: Option<RegionName>,
 }
 
 struct Entry {
@@ -79,6 +90,7 @@ impl Directory {
         Self {
             own_name: config.group_name.clone(),
             own_group,
+            own_region: config.get_region(),
             placement_secret: config.placement_secret,
             exchange: Exchange::new(&config.create_node_table()),
             groups: BTreeMap::new(),
@@ -98,6 +110,10 @@ impl Directory {
 
     pub fn own_group(&self) -> GroupId {
         self.own_group
+    }
+
+    pub fn own_region(&self) -> Option<RegionName> {
+        self.own_region
     }
 
     pub fn is_draining(&self) -> bool {
@@ -147,21 +163,32 @@ impl Directory {
         !self.fallback_groups.is_empty()
     }
 
-    /// Yields every other group that has been live, in the order in which the team at `team_index` tries
-    /// them. The first choice rotates, so the teams of a lost group spread evenly.
+    /// Yields every other group that has been live, in the order in which the team of `region` at `team_index`
+    /// tries them. The first choice rotates, so the teams of a lost group spread evenly.
     pub fn list_fallback_groups(
         &self,
         team_index: usize,
-    ) -> impl Iterator<Item = &(GroupId, Vec<SocketAddr>)> {
+        region: Option<RegionName>,
+    ) -> impl Iterator<Item = &FallbackGroup> {
         let (hosts, others) = self.fallback_groups.split_at(self.host_count);
-        let (earlier, later) = hosts.split_at(team_index % hosts.len().max(1));
-        later.iter().chain(earlier).chain(others)
-    }
-
-    /// Returns the groups that may host the team at `team_index`, in its order of choice.
-    pub fn list_hosts(&self, team_index: usize) -> Vec<GroupId> {
-        let groups = self.list_fallback_groups(team_index).take(MAX_HOST_COUNT);
-        groups.map(|(group, _)| *group).collect()
+        let affinities = [Affinity::Local, Affinity::Remote, Affinity::Unassigned];
+        let has_affinity =
+            move |group: &FallbackGroup, affinity| Affinity::new(region, group.region) == affinity;
+        let [mut local_hosts, remote_hosts, last_hosts] = affinities.map(|affinity| {
+            let mut groups =
+                Vec::from_iter(hosts.iter().filter(|group| has_affinity(group, affinity)));
+            let first_index = team_index % groups.len().max(1);
+            groups.rotate_left(first_index);
+            groups
+        });
+        let later_hosts = local_hosts.split_off(LOCAL_HOST_COUNT.min(local_hosts.len()));
+        let others = (affinities.into_iter()).flat_map(move |affinity| {
+            others
+                .iter()
+                .filter(move |group| has_affinity(group, affinity))
+        });
+        let hosts = [local_hosts, remote_hosts, later_hosts, last_hosts];
+        hosts.into_iter().flatten().chain(others)
     }
 
     /// Yields this group and the others that the core hears, whose teams must not move.
@@ -190,6 +217,16 @@ impl Directory {
             && now >= lost_at.max(self.started_at) + LOSS_TIMEOUT * earlier_count as u32
     }
 
+    /// Returns the region of each group that has one, by name.
+    pub fn list_group_regions(&self) -> BTreeMap<String, RegionName> {
+        (self
+            .list_entries()
+            .map(|entry| (&entry.record.status.name, entry.record.region)))
+        .chain([(&self.own_name, self.own_region)])
+        .filter_map(|(name, region)| Some((name.clone(), region?)))
+        .collect()
+    }
+
     pub fn list_live_groups(&self, now: Time) -> Vec<GroupStatus> {
         let entries = self.list_entries().filter(|entry| entry.has_record(now));
         entries.map(|entry| entry.record.status.clone()).collect()
@@ -207,22 +244,22 @@ impl Directory {
             })
     }
 
-    /// Returns the addresses of the group that rendezvous hashing selects, unless it is this one.
+    /// Returns the addresses of the group for a viewer's region and placement hash, unless it is this one.
     /// `has_vacancy` says whether this group takes part. No group with one of `failed_addresses` does,
     /// because only the viewer knows whether it reaches a group.
     pub fn select_other_group(
         &self,
         now: Time,
-        placement_hash: u64,
+        viewer: (Option<RegionName>, u64),
         has_vacancy: bool,
         failed_addresses: &[SocketAddr],
     ) -> Option<Vec<SocketAddr>> {
-        let compute_rank = |name| compute_group_rank(&self.placement_secret, placement_hash, name);
-        let (rank, record) = (self.list_redirect_targets(now))
+        let others = (self.list_redirect_targets(now))
             .filter(|record| !record.has_any_address(failed_addresses))
-            .map(|record| (compute_rank(&record.status.name), record))
-            .max_by_key(|(rank, _)| *rank)?;
-        (!has_vacancy || rank > compute_rank(&self.own_name)).then(|| record.addresses.clone())
+            .map(|record| (record.status.name.as_str(), record.region, Some(record)));
+        let own = has_vacancy.then_some((self.own_name.as_str(), self.own_region, None));
+        let record = select_group(&self.placement_secret, viewer, others.chain(own))??;
+        Some(record.addresses.clone())
     }
 
     /// A group without a stream takes viewers only while no group has one, as before a kickoff.
@@ -361,7 +398,11 @@ impl Directory {
             // A takeover in that group then changes nothing here.
             let mut addresses = entry.record.addresses.clone();
             addresses.sort();
-            (*group, addresses)
+            FallbackGroup {
+                id: *group,
+                addresses,
+                region: entry.record.region,
+            }
         }));
         if (host_count, &groups) != (self.host_count, &self.fallback_groups) {
             (self.host_count, self.fallback_groups) = (host_count, groups);

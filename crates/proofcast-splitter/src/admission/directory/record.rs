@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use proofcast_proto::Time;
 use proofcast_proto::wire::{decode_extended_record, decode_message, encode_message};
+use proofcast_proto::{RegionName, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::status::{GroupStatus, Readiness};
@@ -26,6 +26,7 @@ pub struct GroupRecord {
     pub has_vacancy: bool,
     /// The size of the largest team of another group that it would host. `usize::MAX` stands for any.
     pub max_hosted_size: usize,
+    pub region: Option<RegionName>,
     pub status: GroupStatus,
     pub failure_counts: FailureCounts,
 }
@@ -40,6 +41,7 @@ struct Extension {
     catching_up_indices: Vec<usize>,
     max_hosted_size: usize,
     breakdown: Option<crate::Breakdown>,
+    region: Option<RegionName>,
 }
 
 /// Returns the status in a group's record in the store, unless another version wrote it.
@@ -80,6 +82,7 @@ impl GroupRecord {
             catching_up_indices,
             max_hosted_size: self.max_hosted_size,
             breakdown,
+            region: self.region,
         };
         encode_message(&(fields, extension))
     }
@@ -98,6 +101,7 @@ impl GroupRecord {
             addresses,
             has_vacancy,
             max_hosted_size: extension.max_hosted_size,
+            region: extension.region,
             status,
             failure_counts: extension.failure_counts,
         })

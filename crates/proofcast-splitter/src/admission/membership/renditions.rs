@@ -1,11 +1,11 @@
-//! Keeps teams open for each rendition, and moves members between renditions.
+//! Keeps teams open for each region and rendition, and moves members between renditions.
 
 use proofcast_proto::wire::RenditionRequest;
-use proofcast_proto::{Catalog, MAX_RENDITION_COUNT, RenditionIndex, SessionId, Time};
+use proofcast_proto::{Catalog, RenditionIndex, SessionId, Time};
 
 use super::Membership;
 use crate::admission::placement::Assignment;
-use crate::admission::team_layout::OpenTeams;
+use crate::admission::team_layout::{OpenTeams, TeamPool};
 use crate::outbox::Outbox;
 use crate::record::MemberRecord;
 
@@ -23,16 +23,9 @@ impl RenditionSwitch {
 }
 
 impl Membership {
-    /// Opens or closes a team of each rendition to suit its members.
+    /// Opens or closes a team of each pool to suit its members.
     pub fn resize_teams(&mut self, outbox: &mut Outbox) {
-        for rendition in RenditionIndex::list_all(MAX_RENDITION_COUNT) {
-            (self.placement.layout).resize_rendition(
-                &self.members,
-                rendition,
-                0,
-                &self.placement.arrivals,
-            );
-        }
+        (self.placement.layout).resize_pools(&self.members, &self.placement.arrivals);
         self.allocate_teams(0, outbox);
     }
 
@@ -61,7 +54,7 @@ impl Membership {
         }));
         let vacant_index = renditions.into_iter().find_map(|rendition| {
             record.rendition = rendition;
-            self.find_vacancy(&record, outbox)
+            self.find_vacancy(&mut record, outbox)
         })?;
         let assignment = (self.placement).assign_team(
             &self.members,
@@ -85,19 +78,34 @@ impl Membership {
         self.move_member(now, switch.record, team_index, outbox);
     }
 
-    /// Returns a team of the rendition of `record` that has room for it, which may have just opened.
+    /// Returns a team of the rendition of `record` that has room for it, which may have just opened, and
+    /// sets `team_region`. The team is of another region only if the group has no room in the member's own.
     pub(super) fn find_vacancy(
         &mut self,
-        record: &MemberRecord,
+        record: &mut MemberRecord,
         outbox: &mut Outbox,
     ) -> Option<usize> {
-        (self.placement.layout).resize_rendition(
-            &self.members,
-            record.rendition,
-            1,
-            &self.placement.arrivals,
-        );
+        record.team_region = record.region;
+        if !record.is_monitor || self.placement.select_team(&self.members, record).is_none() {
+            self.open_own_team(record, outbox);
+        }
+        let layout = &self.placement.layout;
+        let mut pools = layout.list_pools(record.rendition, record.region);
+        let team_index = pools.find_map(|pool| {
+            record.set_pool(pool);
+            self.placement.select_team(&self.members, record)
+        })?;
+        record.set_pool(layout.find_pool(team_index)?);
+        Some(team_index)
+    }
+
+    /// Opens a team of the region and rendition of `record`, if those need one for a further member.
+    pub(super) fn open_own_team(&mut self, record: &MemberRecord, outbox: &mut Outbox) {
+        let pool = TeamPool {
+            rendition: record.rendition,
+            region: record.region,
+        };
+        (self.placement.layout).resize_pool(&self.members, pool, 1, &self.placement.arrivals);
         self.allocate_teams(0, outbox);
-        self.placement.select_team(&self.members, record)
     }
 }

@@ -48,6 +48,7 @@ impl Process {
             peer_id,
             account,
             placement_hash,
+            region: None,
             source: None,
             is_monitor: false,
         };

@@ -373,6 +373,7 @@ fn create_welcome(config: &SplitterConfig) -> Welcome {
         delivery: Default::default(),
         start_block: block,
         is_continuation: false,
+        region: None,
         start_block_sealed_at: Time::ZERO,
         seal_time: None,
         startup_header: proofcast_proto::Signed::sign(Default::default(), stream, key),
