@@ -48,8 +48,6 @@ pub mod ban_log;
 pub mod config;
 #[cfg(feature = "splitter")]
 pub mod gateway;
-#[cfg(all(feature = "splitter", target_os = "linux", target_env = "gnu"))]
-pub mod heap;
 #[cfg(feature = "splitter")]
 #[allow(missing_docs)]
 pub mod input;

@@ -99,6 +99,26 @@ impl Content {
         }
     }
 
+    /// As [`Self::new`], with a copy of `payload`.
+    pub fn from_slice(
+        stream: StreamId,
+        kind: ContentKind,
+        number: ChunkNumber,
+        payload: &[u8],
+    ) -> Self {
+        let create_content = || Self::new(stream, kind, number, Bytes::copy_from_slice(payload));
+        #[cfg(feature = "lab")]
+        return crate::keys::shared_results::share_content(
+            stream,
+            kind,
+            number,
+            payload,
+            create_content,
+        );
+        #[cfg(not(feature = "lab"))]
+        create_content()
+    }
+
     pub fn kind(&self) -> ContentKind {
         self.kind
     }

@@ -1,5 +1,8 @@
 //! Process-level setup that the commands share.
 
+#[cfg(feature = "full")]
+mod allocator;
+
 use std::io;
 
 use proofcast_node::blocking_io::BlockingIo;

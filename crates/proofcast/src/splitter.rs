@@ -145,11 +145,6 @@ async fn run_splitter(
     info!("release {}, splitter key {key}", env!("CARGO_PKG_VERSION"));
     let report_directories = options.spool.list_report_directories();
     let mut driver = SplitterDriver::new(SystemNetwork, options)?;
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    proofcast_node::heap::spawn_heap_trimmer({
-        let status = driver.subscribe_status();
-        move || status.borrow().viewer_count
-    });
     if let Some(origin) = origin {
         info!("serving blocks to caches on {}", origin.local_address());
         driver.attach_origin(origin);

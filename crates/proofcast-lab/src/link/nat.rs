@@ -1,9 +1,9 @@
 //! One node's UDP address translation and filtering (RFC 4787).
 
-use std::collections::HashMap;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use proofcast_proto::Time;
 
 use crate::plan::{AddressRange, PeerFault};
@@ -42,7 +42,7 @@ impl Nat {
             addresses,
             last_port_index: 0,
             shared_mapping: None,
-            permissions: HashMap::new(),
+            permissions: HashMap::default(),
             rebinding_times,
         }
     }

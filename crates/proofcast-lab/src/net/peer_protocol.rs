@@ -42,15 +42,28 @@ impl PeerProtocol<'_> {
     }
 
     fn record_events(&mut self) {
+        let mut now = None;
         while let Some(event) = self.machine.as_dyn_mut().poll_event() {
+            let now = *now.get_or_insert_with(|| self.context.clock.now());
             if let Some(recorder) = &mut self.recorder {
-                recorder.handle_event(self.context.clock.now(), &event);
+                recorder.handle_event(now, &event);
+            }
+            if self.context.broadcast.is_some() {
+                self.joins.handle_event(now, &event);
             }
             // A deferred fault may be waiting for these.
-            if let ViewerEvent::ForgeryRejected { .. } | ViewerEvent::PeerRemoved { .. } = event {
+            if let ViewerEvent::ForgeryRejected { .. } | ViewerEvent::PeerRemoved { .. } = event
+                && self.context.broadcast.is_none()
+            {
                 self.flush_records();
             }
-            self.events.push_back(event);
+            // The recorder is the player.
+            if !matches!(
+                event,
+                ViewerEvent::Play { .. } | ViewerEvent::ChunkVerified { .. }
+            ) {
+                self.events.push_back(event);
+            }
         }
     }
 
@@ -91,8 +104,9 @@ impl ViewerProtocol for PeerProtocol<'_> {
         source: SocketAddr,
         datagram: &[u8],
     ) -> DatagramOutcome {
-        if let Some(recorder) = &mut self.recorder
-            && let Some((peer_id, number)) = self.link.lock_state().delivered_forgery
+        if self.context.broadcast.is_none()
+            && let Some(recorder) = &mut self.recorder
+            && let Some((peer_id, number)) = self.link.lock_state().delivered_forgery.take()
         {
             recorder.handle_forgery(self.context.clock.now(), peer_id, number);
         }
@@ -166,11 +180,7 @@ impl ViewerProtocol for PeerProtocol<'_> {
 
     fn poll_event(&mut self) -> Option<ViewerEvent> {
         self.record_events();
-        let event = self.events.pop_front()?;
-        if self.context.broadcast.is_some() {
-            self.joins.handle_event(self.context.clock.now(), &event);
-        }
-        Some(event)
+        self.events.pop_front()
     }
 
     fn get_session_id(&self) -> Option<proofcast_proto::SessionId> {

@@ -25,7 +25,7 @@ impl Display for Report {
         if self.shares_signature_checks {
             writeln!(
                 output,
-                "\nNodes shared the results of identical signature checks and key agreements."
+                "\nNodes shared the results of identical signature checks and key agreements, and the digests of identical bytes."
             )?;
         }
         writeln!(output, "\nCriteria")?;

@@ -10,7 +10,6 @@ mod feed_link;
 mod heap;
 mod host;
 mod host_capacity;
-mod interner;
 mod load_meter;
 mod network;
 #[cfg(test)]

@@ -7,7 +7,6 @@ use std::time::Duration;
 use proofcast_proto::{ChunkNumber, PeerId, Time};
 
 use super::cache_connections::CacheSegment;
-use super::interner::Interner;
 use super::shared_links::{Route, RoutedPacket, SharedLink};
 use super::tcp::Segment;
 use crate::attack::AttackerNotice;
@@ -78,8 +77,6 @@ pub(super) struct Outbox {
     /// The packets that cross a shared link first.
     pub routed_packets: Vec<RoutedPacket>,
     pub records: Vec<Record>,
-    /// `None` while heap use is measured, because each viewer must then own its chunks.
-    pub interner: Option<Interner>,
     #[expect(clippy::vec_box, reason = "the boxes are reused as packet payloads")]
     spare_datagrams: Vec<Box<Datagram>>,
 }
@@ -173,12 +170,11 @@ impl Payload {
 }
 
 impl Outbox {
-    pub fn new(partition_count: usize, is_measuring_heap: bool) -> Self {
+    pub fn new(partition_count: usize) -> Self {
         Self {
             packets: (0..partition_count).map(|_| Vec::new()).collect(),
             routed_packets: Vec::new(),
             records: Vec::new(),
-            interner: (!is_measuring_heap).then(Interner::new),
             spare_datagrams: Vec::new(),
         }
     }

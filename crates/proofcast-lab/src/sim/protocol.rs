@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use proofcast_proto::{ConnectionId, Time};
 use proofcast_viewer::ControlEvent;
 
-use super::interner::Interner;
 use crate::authentication::Gate;
 use crate::machine::PeerMachine;
 
@@ -16,22 +15,12 @@ pub(super) struct Protocol<'a> {
 }
 
 impl Protocol<'_> {
-    pub fn handle_datagram(
-        &mut self,
-        now: Time,
-        source: SocketAddr,
-        datagram: &[u8],
-        interner: Option<&mut Interner>,
-    ) {
+    pub fn handle_datagram(&mut self, now: Time, source: SocketAddr, datagram: &[u8]) {
         let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
             Some(gate) => gate.handle_datagram(viewer, now, Some(source), datagram),
             None => {
-                if let Ok((origin, mut message)) = viewer.open_datagram(now, Some(source), datagram)
-                {
-                    if let Some(interner) = interner {
-                        interner.intern_chunk(&mut message);
-                    }
+                if let Ok((origin, message)) = viewer.open_datagram(now, Some(source), datagram) {
                     viewer.handle_message(now, Some(source), origin, message);
                 }
             }

@@ -91,9 +91,11 @@ impl<'a> Scheduler<'a> {
         mut servers: Option<&mut Servers<'a>>,
         report_progress: &mut dyn FnMut(Time),
     ) -> Outbox {
-        let _guard = self.shared_results.attach_thread();
+        // While heap use is measured, each viewer must own its chunks.
+        let _guard =
+            (self.context.heap_probe.is_none()).then(|| self.shared_results.attach_thread());
         let (end_at, partition_count) = (self.context.plan.end_at, self.partitions.len());
-        let mut outbox = Outbox::new(partition_count, self.context.heap_probe.is_some());
+        let mut outbox = Outbox::new(partition_count);
         let (mut arrivals, mut due_peers) = (Vec::new(), Vec::new());
         let (mut window_end, mut arrival_count) = (START_AT, 0);
         let mut shared_links = (index == 0).then(|| SharedLinks::new(self.context.plan));

@@ -230,12 +230,7 @@ impl<'a> ViewerProcess<'a> {
                 recorder.handle_forgery(now, forger, number);
             }
             self.protocol.call(|protocol| {
-                protocol.handle_datagram(
-                    self.clock.to_local(now),
-                    datagram.source,
-                    &datagram.bytes,
-                    outbox.interner.as_mut(),
-                )
+                protocol.handle_datagram(self.clock.to_local(now), datagram.source, &datagram.bytes)
             });
             outbox.recycle_datagram(datagram);
             datagram_count += 1;

@@ -1,4 +1,5 @@
-//! Lets the nodes that one process emulates share the results of identical public-key operations.
+//! Lets the nodes that one process emulates share the results of identical public-key operations,
+//! and one copy and digest of each content.
 //!
 //! No thread shares results unless it calls [`SharedResults::attach_thread`]. Do that only for
 //! emulated nodes: the table holds their shared secrets, and its timing reveals what others computed.
@@ -7,10 +8,18 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex};
 
+use crate::{ChunkNumber, Content, ContentKind, MAX_BLOCK_CHUNKS, StreamId};
+
 /// A team of 500 has 125,000 shared secrets, but both ends need each within seconds. About 4 MiB.
 const ENTRY_COUNT: usize = 1 << 16;
 
+/// The chunk numbers of 32 blocks, which is all that a viewer keeps at the default block interval.
+const CONTENT_COUNT: usize = 32 * MAX_BLOCK_CHUNKS;
+
 thread_local! {
+    /// A direct-mapped table, which is empty unless the thread is attached. It is not shared between
+    /// threads, because they would contend for the payloads' reference counts.
+    static CONTENTS: RefCell<Vec<Option<ContentEntry>>> = const { RefCell::new(Vec::new()) };
     static TABLE: RefCell<Option<SharedResults>> = const { RefCell::new(None) };
 }
 
@@ -24,9 +33,13 @@ pub struct SharedResultsGuard(Option<SharedResults>);
 /// The hash of an operation's inputs, and its result.
 type Entry = ([u8; 32], Option<[u8; 32]>);
 
+/// The bytes of a stream's ID, and a content of that stream.
+type ContentEntry = ([u8; 32], Content);
+
 impl SharedResults {
     #[must_use = "the thread shares results only while the guard lives"]
     pub fn attach_thread(&self) -> SharedResultsGuard {
+        CONTENTS.set(vec![None; 2 * CONTENT_COUNT]);
         SharedResultsGuard(TABLE.replace(Some(self.clone())))
     }
 
@@ -54,6 +67,9 @@ impl Default for SharedResults {
 
 impl Drop for SharedResultsGuard {
     fn drop(&mut self) {
+        if self.0.is_none() {
+            CONTENTS.take();
+        }
         TABLE.set(self.0.take());
     }
 }
@@ -73,10 +89,58 @@ pub(super) fn share_result(
     })
 }
 
+/// Returns an earlier content that equals the arguments byte for byte, or else that of `create_content`.
+pub(crate) fn share_content(
+    stream: StreamId,
+    kind: ContentKind,
+    number: ChunkNumber,
+    payload: &[u8],
+    create_content: impl FnOnce() -> Content,
+) -> Content {
+    let index = number.0 as usize % CONTENT_COUNT + kind as usize * CONTENT_COUNT;
+    CONTENTS.with_borrow_mut(|contents| match contents.get_mut(index) {
+        Some(Some((earlier_stream, earlier)))
+            if (*earlier_stream, earlier.number()) == (stream.to_bytes(), number)
+                && earlier.payload() == payload =>
+        {
+            earlier.clone()
+        }
+        Some(entry) => entry
+            .insert((stream.to_bytes(), create_content()))
+            .1
+            .clone(),
+        None => create_content(),
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::SecretKey;
+
+    #[test]
+    fn content_is_shared_only_if_every_input_of_its_digest_is_equal() {
+        let _guard = SharedResults::default().attach_thread();
+        let [stream, other] =
+            [1, 2].map(|byte| StreamId::from_root_key(crate::PublicKey([byte; 32])));
+        let first = (stream, ContentKind::Chunk, 1, [7, 7]);
+        let parse = |(stream, kind, number, payload): (_, _, _, [u8; 2])| {
+            let content = Content::from_slice(stream, kind, ChunkNumber(number), &payload);
+            let expected = Content::new(stream, kind, ChunkNumber(number), payload.to_vec().into());
+            assert_eq!(content, expected);
+            content
+        };
+        for inputs in [
+            (other, first.1, first.2, first.3),
+            (stream, ContentKind::Manifest, first.2, first.3),
+            (stream, first.1, first.2 + CONTENT_COUNT as u64, first.3),
+            (stream, first.1, first.2, [7, 8]),
+        ] {
+            let copies = [parse(first), parse(first)];
+            assert_eq!(copies[0].payload().as_ptr(), copies[1].payload().as_ptr());
+            assert_ne!(parse(inputs).digest(), copies[0].digest());
+        }
+    }
 
     #[test]
     fn result_is_shared_only_while_the_thread_is_attached() {

@@ -128,12 +128,12 @@ impl<'a> Datagram<'a> {
             let flag = type_byte & 1;
             let read_content = |reader: &mut Reader| {
                 let number = ChunkNumber(reader.read_u64()?);
-                let payload = Bytes::copy_from_slice(reader.read_remainder());
-                Ok(Content::new(
+                let kind = ContentKind::from_byte(flag)?;
+                Ok(Content::from_slice(
                     stream,
-                    ContentKind::from_byte(flag)?,
+                    kind,
                     number,
-                    payload,
+                    reader.read_remainder(),
                 ))
             };
             let mut sequence = None;

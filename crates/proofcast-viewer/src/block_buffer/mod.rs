@@ -2,6 +2,7 @@
 
 mod key_ring;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -40,6 +41,14 @@ pub(crate) struct BlockBuffer {
     content_count: u64,
     /// A played block is kept for this long after its seal, for teammates that lack it.
     retention: Duration,
+    /// Every tick reads them, so they are kept until a block or a manifest is added or removed.
+    estimates: OnceCell<StreamEstimates>,
+}
+
+struct StreamEstimates {
+    block_interval: Duration,
+    data_count: usize,
+    content_rate: f64,
 }
 
 /// Only [`BlockBuffer`] changes a block.
@@ -64,6 +73,7 @@ impl BlockBuffer {
             undecoded_blocks: Vec::new(),
             content_count: 0,
             retention: DeliveryParameters::default().get_block_retention(),
+            estimates: OnceCell::new(),
         }
     }
 
@@ -106,6 +116,7 @@ impl BlockBuffer {
         let Some(gap_length) = next.0.checked_sub(newest.0) else {
             return;
         };
+        self.estimates.take();
         let step = ((sealed_at - newest_sealed_at) / gap_length.clamp(1, u32::MAX.into()) as u32)
             .min(block_interval);
         let max_distance = gap_length.min(MAX_GAP_LENGTH);
@@ -134,6 +145,7 @@ impl BlockBuffer {
             self.content_count += manifest.data_count() as u64 + 1;
             block.manifest = Some(manifest);
             block.sealed_at = sealed_at;
+            self.estimates.take();
         }
     }
 
@@ -233,6 +245,32 @@ impl BlockBuffer {
 
     /// Returns the mean interval between the recent blocks, or [`Duration::MAX`] before the second.
     pub fn estimate_block_interval(&self) -> Duration {
+        self.get_estimates().block_interval
+    }
+
+    /// Returns the most data chunks of a recent block, or those of a default block before the first.
+    pub fn estimate_data_count(&self) -> usize {
+        self.get_estimates().data_count
+    }
+
+    /// Returns the manifests and data chunks of one second of the stream.
+    pub fn estimate_content_rate(&self) -> f64 {
+        self.get_estimates().content_rate
+    }
+
+    fn get_estimates(&self) -> &StreamEstimates {
+        self.estimates.get_or_init(|| StreamEstimates {
+            block_interval: self.compute_block_interval(),
+            data_count: (self
+                .list_recent_manifests()
+                .map(|manifest| manifest.data_count()))
+            .max()
+            .unwrap_or(DEFAULT_DATA_COUNT),
+            content_rate: self.compute_content_rate(),
+        })
+    }
+
+    fn compute_block_interval(&self) -> Duration {
         let mut headers = self
             .list_recent_manifests()
             .map(|manifest| manifest.header());
@@ -244,17 +282,8 @@ impl BlockBuffer {
         }
     }
 
-    /// Returns the most data chunks of a recent block, or those of a default block before the first.
-    pub fn estimate_data_count(&self) -> usize {
-        self.list_recent_manifests()
-            .map(|manifest| manifest.data_count())
-            .max()
-            .unwrap_or(DEFAULT_DATA_COUNT)
-    }
-
-    /// Returns the manifests and data chunks of one second of the stream. A backlog, as after a takeover,
-    /// is sealed faster than it was produced, so the longer of the two intervals counts.
-    pub fn estimate_content_rate(&self) -> f64 {
+    /// A backlog, as after a takeover, is sealed faster than it was produced, so the longer of the two intervals counts.
+    fn compute_content_rate(&self) -> f64 {
         let (block_count, content_count) = (self.list_recent_manifests())
             .fold((0, 0), |(blocks, contents), manifest| {
                 (blocks + 1, contents + manifest.data_count() + 1)
@@ -262,7 +291,7 @@ impl BlockBuffer {
         let default_interval = DeliveryParameters::default().block_interval();
         let mean_count = content_count
             .checked_div(block_count)
-            .unwrap_or(self.estimate_data_count());
+            .unwrap_or(DEFAULT_DATA_COUNT);
         let mut recent = (self.blocks.values().rev().enumerate())
             .filter(|(_, block)| block.manifest.is_some())
             .take(RATE_SAMPLE_COUNT);
@@ -301,6 +330,7 @@ impl BlockBuffer {
             && now - entry.get().sealed_at > self.retention
         {
             entry.remove();
+            self.estimates.take();
         }
     }
 }
@@ -403,11 +433,11 @@ impl Block {
         let previous_mask = self.present_mask;
         for (index, mut payload) in recovered.into_iter().flatten() {
             payload.truncate(manifest.get_data_size(index) + tag_size);
-            let content = Content::new(
+            let content = Content::from_slice(
                 stream,
                 ContentKind::Chunk,
                 manifest.header().block.get_chunk_number(index),
-                payload.into(),
+                &payload,
             );
             if let Ok(chunk) = manifest.verify_chunk(content) {
                 self.insert_chunk(chunk, keys);

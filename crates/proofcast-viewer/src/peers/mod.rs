@@ -3,6 +3,7 @@
 //! A teammate is reachable while its datagrams arrive, because a datagram that passed both NATs in
 //! one direction opens the reverse path. That one rule covers every NAT type and address family.
 
+mod index;
 mod peer;
 mod roster;
 
@@ -23,6 +24,7 @@ use proofcast_proto::{
 use crate::api::{PeerTransport, ViewerConfig, ViewerEvent, get_channel_address};
 use crate::messages::{OutgoingSignal, Recipient};
 use crate::sealing::SealedDatagram;
+use index::PeerIndex;
 use peer::{KEEPALIVE_INTERVAL, Peer, SETTLING_TIME};
 pub(crate) use roster::{Roster, RosterEffects};
 
@@ -46,13 +48,13 @@ pub(crate) struct PeerTable {
     has_channels: bool,
     /// The viewer's own slot and nonce.
     own_entry: Option<(Slot, u32)>,
-    /// Indexed by slot.
+    /// Indexed by slot. Change one through [`Self::update_peer`], which keeps `index` current.
     peers: Vec<Option<Peer>>,
+    index: PeerIndex,
     peer_count: usize,
     /// Above every signal sequence of a dropped link: a member that returns may have kept its window.
     first_sequence: u32,
     reachable_slots: Vec<Slot>,
-    neighbor_slots: Vec<Slot>,
     /// The teammates in the mesh, and those of them that are reachable.
     mesh_count: usize,
     reachable_mesh_count: usize,
@@ -87,10 +89,10 @@ impl PeerTable {
             has_channels: config.peer_transport == PeerTransport::DataChannels,
             own_entry: None,
             peers: Vec::new(),
+            index: PeerIndex::default(),
             peer_count: 0,
             first_sequence: 0,
             reachable_slots: Vec::new(),
-            neighbor_slots: Vec::new(),
             mesh_count: 0,
             reachable_mesh_count: 0,
             accepts_bursts: true,
@@ -127,9 +129,8 @@ impl PeerTable {
         Some(self.get_peer(slot)?.entry().peer_id)
     }
 
-    #[cfg(feature = "lab")]
     pub fn neighbor_slots(&self) -> &[Slot] {
-        &self.neighbor_slots
+        self.index.neighbor_slots()
     }
 
     /// Returns `None` unless the teammate in `slot` is a neighbor.
@@ -138,31 +139,23 @@ impl PeerTable {
     }
 
     pub fn list_reachable_neighbors(&self) -> impl Iterator<Item = Slot> {
-        let is_reachable = |slot: &Slot| self.get_peer(*slot).is_some_and(Peer::is_reachable);
-        self.neighbor_slots.iter().copied().filter(is_reachable)
+        (self.index.neighbors().iter())
+            .filter_map(|neighbor| neighbor.is_reachable.then_some(neighbor.slot))
     }
 
     /// Returns the neighbors that have ignored the viewer's last hellos, and are not among its suppliers.
     pub fn list_silent_neighbors(&self, now: Time) -> impl Iterator<Item = Slot> {
-        self.neighbor_slots.iter().copied().filter(move |slot| {
-            (self.get_peer(*slot)).is_some_and(|peer| !peer.is_confirmed() && peer.is_silent(now))
-        })
+        (self.index.neighbors().iter())
+            .filter_map(|neighbor| (!neighbor.is_confirmed).then_some(neighbor.slot))
+            .filter(move |slot| self.get_peer(*slot).is_some_and(|peer| peer.is_silent(now)))
     }
 
     /// Returns the reachable neighbors that the viewer may request media from, with their quotas.
     pub fn list_suppliers(&self) -> impl Iterator<Item = (Slot, EdgeQuotas)> {
-        self.list_reachable_neighbors().filter_map(|slot| {
-            let entry = self
-                .get_peer(slot)
-                .filter(|peer| peer.is_confirmed())?
-                .entry();
-            Some((
-                slot,
-                entry
-                    .quotas
-                    .filter(|quotas| quotas.download_percent > 0 && !entry.is_receive_only)?,
-            ))
-        })
+        (self.index.neighbors().iter())
+            .filter(|neighbor| neighbor.is_confirmed && !neighbor.is_receive_only)
+            .filter(|neighbor| neighbor.quotas.download_percent > 0)
+            .map(|neighbor| (neighbor.slot, neighbor.quotas))
     }
 
     /// Returns the teammates that a burst to `slice` goes to.
@@ -251,12 +244,12 @@ impl PeerTable {
             if let Some(entry) = entry.as_mut().filter(|_| self.has_channels) {
                 entry.address = get_channel_address(entry.peer_id);
             }
-            if let (Some(peer), Some(entry)) = (self.get_peer_mut(slot), entry)
+            if let (Some(peer), Some(entry)) = (self.get_peer(slot), entry)
                 && (peer.entry().peer_id, peer.entry().nonce) == (entry.peer_id, entry.nonce)
                 // The counts of the mesh depend on it, so a teammate that changes it is added anew.
                 && peer.entry().is_bounded == entry.is_bounded
             {
-                peer.update_entry(now, entry);
+                self.update_peer(slot, |peer| peer.update_entry(now, entry));
                 continue;
             }
             changes.extend(self.clear_slot(slot));
@@ -265,20 +258,13 @@ impl PeerTable {
             {
                 changes.push(self.add_peer(now, slot, entry));
                 if entry.quotas.is_some() && !self.has_channels {
-                    if !self.has_open_nat
-                        && NAT_TEST_RANKS.contains(&self.added_neighbor_count)
-                        && let Some(peer) = self.get_peer_mut(slot)
-                    {
-                        peer.start_nat_test(now);
+                    if !self.has_open_nat && NAT_TEST_RANKS.contains(&self.added_neighbor_count) {
+                        self.update_peer(slot, |peer| peer.start_nat_test(now));
                     }
                     self.added_neighbor_count += 1;
                 }
             }
         }
-        self.neighbor_slots = self
-            .list_slots()
-            .filter(|slot| self.get_quotas(*slot).is_some())
-            .collect();
         self.timers.set_deadline(Timer::Hello, now);
         changes
     }
@@ -288,15 +274,12 @@ impl PeerTable {
     }
 
     pub fn find_slot(&self, peer_id: PeerId) -> Option<Slot> {
-        (self.list_slots()).find(|slot| self.get_peer_id(*slot) == Some(peer_id))
+        (self.index.list_candidates(peer_id)).find(|slot| self.get_peer_id(*slot) == Some(peer_id))
     }
 
     pub fn handle_channel_opened(&mut self, now: Time, peer_id: PeerId) {
-        if let Some(peer) = self
-            .find_slot(peer_id)
-            .and_then(|slot| self.get_peer_mut(slot))
-        {
-            peer.restart_hellos(now);
+        if let Some(slot) = self.find_slot(peer_id) {
+            self.update_peer(slot, |peer| peer.restart_hellos(now));
             self.timers.set_deadline(Timer::Hello, now);
         }
     }
@@ -338,8 +321,8 @@ impl PeerTable {
         if self.has_channels {
             return;
         }
-        for peer in self.peers.iter_mut().flatten() {
-            peer.reset_reachability(now);
+        for slot in self.list_slots() {
+            self.update_peer(slot, |peer| peer.reset_reachability(now));
         }
         self.reachable_slots.clear();
         (self.reachable_mesh_count, self.has_open_nat) = (0, false);
@@ -357,20 +340,16 @@ impl PeerTable {
     /// Tells the mesh whether to send its bursts to the viewer.
     pub fn set_accepts_bursts(&mut self, now: Time, accepts_bursts: bool) {
         if std::mem::replace(&mut self.accepts_bursts, accepts_bursts) != accepts_bursts {
-            self.peers
-                .iter_mut()
-                .flatten()
-                .for_each(|peer| peer.restart_hellos(now));
+            for slot in self.list_slots() {
+                self.update_peer(slot, |peer| peer.restart_hellos(now));
+            }
             self.timers.set_deadline(Timer::Hello, now);
         }
     }
 
     /// Finds out whether the neighbor in `slot`, which answers no requests, can still be reached.
     pub fn check_reachability(&mut self, now: Time, slot: Slot) {
-        if self
-            .get_peer_mut(slot)
-            .is_some_and(|peer| peer.check_reachability(now))
-        {
+        if self.update_peer(slot, |peer| peer.check_reachability(now)) == Some(true) {
             self.timers.set_deadline(Timer::Hello, now);
         }
     }
@@ -385,15 +364,17 @@ impl PeerTable {
         let mut next_hello_at = now + KEEPALIVE_INTERVAL;
         let first_index = random.random_range(0..self.peers.len());
         // The neighbors come first, because a new member's first blocks depend on them.
-        let neighbor_indices = self.neighbor_slots.iter().map(|slot| usize::from(slot.0));
+        let neighbor_indices =
+            Vec::from_iter(self.neighbor_slots().iter().map(|slot| usize::from(slot.0)));
         for index in neighbor_indices
+            .into_iter()
             .chain(first_index..self.peers.len())
             .chain(0..first_index)
         {
-            let Some(peer) = &mut self.peers[index] else {
-                continue;
-            };
-            if now >= peer.next_hello_at() && hellos.len() < self.hellos_per_tick {
+            if now >= self.index.hello_times()[index]
+                && hellos.len() < self.hellos_per_tick
+                && let Some(peer) = &mut self.peers[index]
+            {
                 let slot = Slot(index as u16);
                 if peer.expire_reachability(now) {
                     self.reachable_slots.retain(|reachable| *reachable != slot);
@@ -415,8 +396,9 @@ impl PeerTable {
                 if address != peer.address() {
                     hellos.push((Recipient::Peer(slot), Signal::Hello(hello)));
                 }
+                self.index.update_slot(slot, Some(peer));
             }
-            next_hello_at = next_hello_at.min(peer.next_hello_at());
+            next_hello_at = next_hello_at.min(self.index.hello_times()[index]);
         }
         self.timers.set_deadline(Timer::Hello, next_hello_at);
         if !silent_neighbors.is_empty() {
@@ -427,15 +409,18 @@ impl PeerTable {
 
     /// Records an authenticated datagram, and returns whether `source` is the teammate's proven address.
     pub fn record_contact(&mut self, now: Time, slot: Slot, source: SocketAddr) -> bool {
-        let Some(peer) = self
-            .get_peer_mut(slot)
-            .filter(|peer| peer.address() == source)
+        let Some(peer) = (self.peers.get_mut(usize::from(slot.0)))
+            .and_then(|peer| peer.as_mut().filter(|peer| peer.address() == source))
         else {
             return false;
         };
+        let was_confirmed = peer.is_confirmed();
         if peer.record_datagram(now) {
             self.reachable_mesh_count += usize::from(!peer.entry().is_bounded);
             self.reachable_slots.push(slot);
+        }
+        if !was_confirmed {
+            self.index.update_slot(slot, Some(peer));
         }
         true
     }
@@ -448,8 +433,8 @@ impl PeerTable {
         source: SocketAddr,
         hello: Hello,
     ) -> Option<Signal> {
-        let peer = self.get_peer_mut(slot)?;
-        peer.set_accepts_bursts(hello.accepts_bursts);
+        self.update_peer(slot, |peer| peer.set_accepts_bursts(hello.accepts_bursts));
+        let peer = self.get_peer(slot)?;
         if source != peer.entry().address && source != peer.address() {
             let cookie = self.compute_path_cookie(slot, source);
             return cookie.map(Signal::PathChallenge);
@@ -463,9 +448,7 @@ impl PeerTable {
     }
 
     pub fn handle_path_challenge(&mut self, slot: Slot) {
-        if let Some(peer) = self.get_peer_mut(slot) {
-            peer.record_path_challenge();
-        }
+        self.update_peer(slot, Peer::record_path_challenge);
     }
 
     pub fn handle_path_response(
@@ -482,13 +465,9 @@ impl PeerTable {
     }
 
     fn confirm_address(&mut self, now: Time, slot: Slot, address: SocketAddr) {
-        if let Some(peer) = self.get_peer_mut(slot) {
-            peer.set_address(address);
-        }
-        if self.record_contact(now, slot, address)
-            && let Some(peer) = self.get_peer_mut(slot)
-        {
-            peer.stop_hello_retries(now);
+        self.update_peer(slot, |peer| peer.set_address(address));
+        if self.record_contact(now, slot, address) {
+            self.update_peer(slot, |peer| peer.stop_hello_retries(now));
         }
     }
 
@@ -510,6 +489,7 @@ impl PeerTable {
             now + CHANNEL_SETUP_TIMEOUT * self.has_channels.into(),
             entry,
         ));
+        self.index.update_slot(slot, self.peers[index].as_ref());
         self.peer_count += 1;
         self.mesh_count += usize::from(!entry.is_bounded);
         PeerChange::Added(slot, entry.peer_id)
@@ -522,7 +502,7 @@ impl PeerTable {
             self.mesh_count -= 1;
             self.reachable_mesh_count -= usize::from(self.reachable_slots.contains(&slot));
         }
-        self.neighbor_slots.retain(|neighbor| *neighbor != slot);
+        self.index.update_slot(slot, None);
         if let Some(link) = peer.link() {
             self.first_sequence = self.first_sequence.max(link.send_sequence());
         }
@@ -534,8 +514,12 @@ impl PeerTable {
         (0..self.peers.len()).map(|index| Slot(index as u16))
     }
 
-    fn get_peer_mut(&mut self, slot: Slot) -> Option<&mut Peer> {
-        self.peers.get_mut(usize::from(slot.0))?.as_mut()
+    /// Returns `None` if `slot` is vacant.
+    fn update_peer<T>(&mut self, slot: Slot, update: impl FnOnce(&mut Peer) -> T) -> Option<T> {
+        let peer = self.peers.get_mut(usize::from(slot.0))?.as_mut()?;
+        let result = update(peer);
+        self.index.update_slot(slot, Some(peer));
+        Some(result)
     }
 
     /// Returns the teammate after deriving its link.

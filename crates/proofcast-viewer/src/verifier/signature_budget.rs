@@ -27,6 +27,8 @@ const REJECTED_NUMBER_COUNT: usize = 16;
 pub(super) struct SignatureBudget {
     budget: FairBudget,
     senders: LiteMap<PeerId, SenderState>,
+    /// A bit for the first byte of each suspect's ID, which spares most chunks the lookup in `senders`.
+    suspect_filter: [u64; 4],
 }
 
 #[derive(Default)]
@@ -42,6 +44,7 @@ impl SignatureBudget {
         Self {
             budget: FairBudget::new(CHECKS_PER_SECOND, CHECK_BURST),
             senders: LiteMap::new(),
+            suspect_filter: [0; _],
         }
     }
 
@@ -83,15 +86,28 @@ impl SignatureBudget {
 
     pub fn record_rejection(&mut self, now: Time, sender: PeerId, number: ChunkNumber) {
         let numbers = &mut refresh_sender(&mut self.senders, now, sender).rejected_numbers;
+        let is_new_suspect = numbers.is_empty();
         if !numbers.contains(&number) {
             numbers.truncate(REJECTED_NUMBER_COUNT - 1);
             numbers.push_front(number);
         }
+        if is_new_suspect {
+            self.suspect_filter = [0; _];
+            for (index, bit) in self.senders.keys().map(locate_filter_bit) {
+                self.suspect_filter[index] |= bit;
+            }
+        }
     }
 
     fn is_suspect(&self, sender: PeerId) -> bool {
-        (self.senders.get(&sender)).is_some_and(|state| !state.rejected_numbers.is_empty())
+        let (index, bit) = locate_filter_bit(&sender);
+        self.suspect_filter[index] & bit != 0
+            && (self.senders.get(&sender)).is_some_and(|state| !state.rejected_numbers.is_empty())
     }
+}
+
+fn locate_filter_bit(sender: &PeerId) -> (usize, u64) {
+    (usize::from(sender.0[0] / 64), 1 << (sender.0[0] % 64))
 }
 
 fn refresh_sender(

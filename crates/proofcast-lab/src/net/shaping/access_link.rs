@@ -8,8 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use proofcast_node::network::Transmit;
 use proofcast_proto::{ChunkNumber, PeerId, Time};
 
-use super::payload_pool::copy_payload;
-use super::{Packet, PacketHeader};
+use super::{Packet, PacketHeader, create_packet};
 use crate::history::{Event, Record, Traffic};
 use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
 use crate::net::clock::StreamClock;
@@ -27,7 +26,7 @@ pub struct AccessLink {
 pub struct LinkState {
     /// An attacker adds one for each datagram that it gives to its socket.
     pub annotations: VecDeque<Annotation>,
-    /// The forgery in the datagram that the socket is delivering.
+    /// The forgery in the datagram that the socket is delivering. The recipient takes it.
     pub delivered_forgery: Option<(PeerId, ChunkNumber)>,
     /// At each of these times every open connection goes silent without being closed.
     pub connection_loss_times: Vec<Time>,
@@ -186,7 +185,7 @@ impl LinkState {
             spoofed_source,
             forgery,
         } = self.annotations.pop_front().unwrap_or_default();
-        let (destination, mut payload) = (transmit.destination, copy_payload(&transmit.payload));
+        let (destination, mut payload) = (transmit.destination, transmit.payload.clone());
         let Some(source) =
             spoofed_source.or_else(|| self.link.nat.translate_outbound(now, destination))
         else {
@@ -197,20 +196,18 @@ impl LinkState {
         }
         let size = payload.len() + UDP_HEADER_SIZE;
         let copy_count = self.link.uplink.corrupt_datagram(now, &mut payload);
-        for payload in std::iter::repeat_n(payload, copy_count) {
+        for _ in 0..copy_count {
             self.traffic.sent_datagram_bytes += self.link.uplink.get_wire_size(size) as u64;
             if let Some(transit_at) =
                 self.transmit_packet(now, Direction::Uplink, destination, size)
             {
-                packets.push(Packet {
-                    header: PacketHeader {
-                        transit_at,
-                        source,
-                        destination,
-                        forgery,
-                    },
-                    payload,
-                });
+                let header = PacketHeader {
+                    transit_at,
+                    source,
+                    destination,
+                    forgery: forgery.map(Box::new),
+                };
+                packets.push(create_packet(header, &payload));
             }
         }
     }
@@ -222,7 +219,6 @@ impl LinkState {
         header: &PacketHeader,
         size: usize,
     ) -> bool {
-        self.delivered_forgery = header.forgery;
         self.link
             .nat
             .accepts_inbound(now, header.source, header.destination)

@@ -1,52 +1,71 @@
 //! Items in time order, and in insertion order at equal times.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use proofcast_proto::Time;
 
+/// The heap moves its items, so a large one should be boxed.
 pub struct DelayQueue<T> {
-    /// The due time, the insertion count and the index in `items`. A packet is too large to be sifted.
-    keys: BinaryHeap<Reverse<(Time, u64, usize)>>,
-    items: Vec<Option<T>>,
-    vacant_indices: Vec<usize>,
+    entries: BinaryHeap<Reverse<Entry<T>>>,
     insertion_count: u64,
+}
+
+struct Entry<T> {
+    /// The due time and the insertion count.
+    key: (Time, u64),
+    item: T,
 }
 
 impl<T> DelayQueue<T> {
     pub fn new() -> Self {
         Self {
-            keys: BinaryHeap::new(),
-            items: Vec::new(),
-            vacant_indices: Vec::new(),
+            entries: BinaryHeap::new(),
             insertion_count: 0,
         }
     }
 
     pub fn count_items(&self) -> usize {
-        self.keys.len()
+        self.entries.len()
     }
 
     pub fn insert_item(&mut self, due_at: Time, item: T) {
-        let index = self.vacant_indices.pop().unwrap_or_else(|| {
-            self.items.push(None);
-            self.items.len() - 1
-        });
-        self.items[index] = Some(item);
         self.insertion_count += 1;
-        self.keys
-            .push(Reverse((due_at, self.insertion_count, index)));
+        let key = (due_at, self.insertion_count);
+        self.entries.push(Reverse(Entry { key, item }));
     }
 
     pub fn get_due_time(&self) -> Option<Time> {
-        self.keys.peek().map(|Reverse((due_at, ..))| *due_at)
+        self.entries.peek().map(|Reverse(entry)| entry.key.0)
     }
 
     pub fn pop_due_item(&mut self, now: Time) -> Option<(Time, T)> {
-        let key = self.keys.peek_mut().filter(|key| key.0.0 <= now)?;
-        let Reverse((due_at, _, index)) = PeekMut::pop(key);
-        self.vacant_indices.push(index);
-        Some((due_at, self.items[index].take()?))
+        let entry = self
+            .entries
+            .peek_mut()
+            .filter(|entry| entry.0.key.0 <= now)?;
+        let Reverse(Entry { key, item }) = PeekMut::pop(entry);
+        Some((key.0, item))
     }
 }
+
+impl<T> Ord for Entry<T> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.key.cmp(&other.key)
+    }
+}
+
+impl<T> PartialOrd for Entry<T> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<T> PartialEq for Entry<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl<T> Eq for Entry<T> {}

@@ -4,20 +4,20 @@
 //! in memory, with the time at which it leaves the uplink. For all others, a task holds each outbound
 //! datagram until that time, and stamps each inbound one on arrival.
 
-use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
+use std::task::{Poll, Waker};
 
+use foldhash::HashMap;
 use proofcast_node::network::{
     BATCH_SIZE, DatagramSocket, Network, SystemNetwork, SystemSocket, Transmit,
 };
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 
-use super::payload_pool::copy_payload;
-use super::{DelayQueue, Packet, PacketHeader, PacketSocket, Transport, wait_until};
+use super::{DelayQueue, Packet, PacketHeader, PacketSocket, Transport, create_packet, wait_until};
 use crate::net::clock::StreamClock;
 use crate::sync::lock_mutex;
 
@@ -51,10 +51,16 @@ pub struct DirectSocket {
     mapped_address: Option<SocketAddr>,
 }
 
+/// A sender on another thread touches one cache line of it.
 #[derive(Default)]
-struct Mailbox {
-    packets: Mutex<Vec<Packet>>,
-    arrival: Notify,
+#[repr(align(64))]
+struct Mailbox(Mutex<MailboxState>);
+
+#[derive(Default)]
+struct MailboxState {
+    packets: Vec<Packet>,
+    /// Set while the reader waits for a packet.
+    waker: Option<Waker>,
 }
 
 impl DirectTransport {
@@ -162,7 +168,7 @@ impl PacketSocket for DirectSocket {
     fn receive_packets(&mut self, mut handle_packet: impl FnMut(Packet)) -> bool {
         std::mem::swap(
             &mut self.spare_packets,
-            &mut lock_mutex(&self.mailbox.packets),
+            &mut lock_mutex(&self.mailbox.0).packets,
         );
         for mut packet in self.spare_packets.drain(..) {
             if let Some(address) = self.mapped_address {
@@ -174,7 +180,15 @@ impl PacketSocket for DirectSocket {
     }
 
     async fn wait_readable(&mut self) {
-        self.mailbox.arrival.notified().await;
+        std::future::poll_fn(|context| {
+            let mut state = lock_mutex(&self.mailbox.0);
+            if !state.packets.is_empty() {
+                return Poll::Ready(());
+            }
+            state.waker = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
     }
 }
 
@@ -192,12 +206,13 @@ impl Drop for DirectSocket {
 
 impl Mailbox {
     fn push_packet(&self, packet: Packet) {
-        let mut packets = lock_mutex(&self.packets);
-        if packets.len() < MAX_UNREAD_PACKET_COUNT {
-            packets.push(packet);
+        let mut state = lock_mutex(&self.0);
+        if state.packets.len() < MAX_UNREAD_PACKET_COUNT {
+            state.packets.push(packet);
         }
-        if packets.len() == 1 {
-            self.arrival.notify_one();
+        if let Some(waker) = state.waker.take() {
+            drop(state);
+            waker.wake();
         }
     }
 }
@@ -214,8 +229,8 @@ async fn exchange_packets(
         tokio::select! {
             packets = outbound.recv() => {
                 let Some(packets) = packets else { return };
-                for Packet { header, payload } in packets {
-                    in_uplink.insert_item(header.transit_at, Transmit { destination: header.destination, payload });
+                for packet in packets {
+                    in_uplink.insert_item(packet.header.transit_at, packet);
                 }
             }
             () = wait_until(clock, in_uplink.get_due_time()) => {}
@@ -223,8 +238,13 @@ async fn exchange_packets(
             () = tokio::task::yield_now(), if has_unread => {}
         }
         let now = clock.now();
-        let transmits: Vec<_> =
-            std::iter::from_fn(|| Some(in_uplink.pop_due_item(now)?.1)).collect();
+        let transmits = Vec::from_iter(std::iter::from_fn(|| {
+            let (_, packet) = in_uplink.pop_due_item(now)?;
+            Some(Transmit {
+                destination: packet.header.destination,
+                payload: packet.payload.to_vec(),
+            })
+        }));
         socket.send_batch(&transmits);
         if has_unread {
             let count = socket.receive_batch(|source, payload| {
@@ -235,8 +255,7 @@ async fn exchange_packets(
                     destination: source,
                     forgery: None,
                 };
-                let payload = copy_payload(payload);
-                mailbox.push_packet(Packet { header, payload });
+                mailbox.push_packet(create_packet(header, payload));
             });
             has_unread = count == BATCH_SIZE;
         }
@@ -266,21 +285,19 @@ mod tests {
                 destination: get_address(receiver.port),
                 forgery: None,
             };
-            sender.send_packets(vec![Packet {
-                header,
-                payload: vec![7; 100],
-            }]);
+            sender.send_packets(vec![create_packet(header, &[7; 100])]);
             receiver.wait_readable().await;
             let mut packets = Vec::new();
             receiver.receive_packets(|packet| packets.push(packet));
-            let [Packet { header, payload }] = &packets[..] else {
+            let [packet] = &packets[..] else {
                 panic!("{} packets arrived, expected 1", packets.len());
             };
+            let (header, payload) = (&packet.header, packet.payload.to_vec());
             assert_eq!(
                 (header.source, header.destination),
                 (get_address(sender.port), mapped_address)
             );
-            assert!(header.transit_at >= transit_at && *payload == [7; 100]);
+            assert!(header.transit_at >= transit_at && payload == [7; 100]);
             assert_eq!(own.count_datagrams(), expected_counts);
         }
         assert_eq!(own.0.mailboxes.read().unwrap().len(), 1);

@@ -13,8 +13,7 @@ use proofcast_node::network::{
 };
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::payload_pool::{copy_payload, recycle_payload};
-use super::{Packet, PacketSocket, Transport};
+use super::{Packet, PacketSocket, Transport, create_packet};
 use crate::plan::{Node, Plan};
 
 const FIRST_HOST_IP: u32 = Ipv4Addr::new(127, 64, 0, 1).to_bits();
@@ -115,10 +114,9 @@ impl PacketSocket for LoopbackSocket {
     fn send_packets(&mut self, packets: Vec<Packet>) {
         let encapsulate = |packet: Packet| {
             let node = self.transport.plan.find_node(packet.header.destination)?;
-            let buffer = Vec::with_capacity(size_of_val(&packet.header) + packet.payload.len());
+            let buffer = Vec::with_capacity(size_of_val(&*packet) + packet.payload.length());
             let mut payload = postcard::to_extend(&packet.header, buffer).ok()?;
-            payload.extend_from_slice(&packet.payload);
-            recycle_payload(packet.payload);
+            packet.payload.append_to(&mut payload);
             Some(Transmit {
                 destination: self.transport.get_real_address(node),
                 payload,
@@ -134,10 +132,7 @@ impl PacketSocket for LoopbackSocket {
             if real_source.port() == self.transport.port
                 && let Ok((header, payload)) = postcard::take_from_bytes(bytes)
             {
-                handle_packet(Packet {
-                    header,
-                    payload: copy_payload(payload),
-                });
+                handle_packet(create_packet(header, payload));
             }
         });
         count == BATCH_SIZE

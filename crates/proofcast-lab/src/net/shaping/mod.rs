@@ -5,7 +5,7 @@ mod cache_proxy;
 mod delay_queue;
 mod direct;
 mod loopback;
-mod payload_pool;
+mod payload;
 mod socket;
 mod stream;
 #[cfg(test)]
@@ -26,6 +26,7 @@ pub use cache_proxy::{Cache, CacheProxy};
 use delay_queue::DelayQueue;
 pub use direct::DirectTransport;
 pub use loopback::{LoopbackTransport, PortReservation};
+use payload::Payload;
 
 #[derive(Clone)]
 pub struct ShapedNetwork<T> {
@@ -62,10 +63,12 @@ pub trait PacketSocket: Send + 'static {
     fn disable_wakeups(&mut self) {}
 }
 
-/// A datagram between the two links of its path.
-pub struct Packet {
+/// A datagram between the two links of its path. It passes four queues, which move only the pointer.
+pub type Packet = Box<PacketContent>;
+
+pub struct PacketContent {
     pub header: PacketHeader,
-    pub payload: Vec<u8>,
+    pub payload: Payload,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -75,7 +78,7 @@ pub struct PacketHeader {
     pub source: SocketAddr,
     pub destination: SocketAddr,
     /// For the checker only: who forged which chunk in this datagram.
-    pub forgery: Option<(PeerId, ChunkNumber)>,
+    pub forgery: Option<Box<(PeerId, ChunkNumber)>>,
 }
 
 impl<T: Transport> Network for ShapedNetwork<T> {
@@ -100,6 +103,11 @@ impl<T: Transport> Network for ShapedNetwork<T> {
     async fn connect_stream(&self, address: SocketAddr) -> io::Result<DuplexStream> {
         stream::connect_stream(self, address).await
     }
+}
+
+fn create_packet(header: PacketHeader, bytes: &[u8]) -> Packet {
+    let payload = Payload::new(bytes);
+    Box::new(PacketContent { header, payload })
 }
 
 /// Without a `deadline`, never returns.

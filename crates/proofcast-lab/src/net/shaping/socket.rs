@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 
 use proofcast_node::network::{BATCH_SIZE, DatagramSocket, Transmit};
+use proofcast_proto::wire::MAX_DATAGRAM_SIZE;
 
-use super::payload_pool::recycle_payload;
 use super::{AccessLink, DelayQueue, Packet, PacketSocket, wait_until};
 use crate::link::UDP_HEADER_SIZE;
 
@@ -33,8 +33,9 @@ impl<S> ShapedSocket<S> {
     }
 }
 
-impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
-    fn receive_batch(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
+impl<S: PacketSocket> ShapedSocket<S> {
+    /// Returns up to [`BATCH_SIZE`] packets that have passed the downlink and the NAT.
+    fn take_arrivals(&mut self) -> Vec<Packet> {
         while self.before_downlink.count_items() + self.in_downlink.count_items()
             < MAX_QUEUED_PACKET_COUNT
             && self.socket.receive_packets(|packet| {
@@ -42,44 +43,51 @@ impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
                     .insert_item(packet.header.transit_at, packet)
             })
         {}
-        let now = self.link.clock.now();
+        let (now, mut state) = (self.link.clock.now(), self.link.lock_state());
         while let Some((entered_at, packet)) = self.before_downlink.pop_due_item(now) {
-            let size = packet.payload.len() + UDP_HEADER_SIZE;
-            if let Some(arrives_at) =
-                self.link
-                    .lock_state()
-                    .receive_datagram(entered_at, packet.header.source, size)
+            let size = packet.payload.length() + UDP_HEADER_SIZE;
+            if let Some(arrives_at) = state.receive_datagram(entered_at, packet.header.source, size)
             {
                 self.in_downlink.insert_item(arrives_at, packet);
             }
         }
-        let mut count = 0;
-        while count < BATCH_SIZE
+        let mut packets = Vec::with_capacity(BATCH_SIZE);
+        while packets.len() < BATCH_SIZE
             && let Some((arrived_at, packet)) = self.in_downlink.pop_due_item(now)
         {
-            if self.link.lock_state().accept_datagram(
-                arrived_at,
-                &packet.header,
-                packet.payload.len(),
-            ) {
-                handle_datagram(packet.header.source, &packet.payload);
-                count += 1;
+            if state.accept_datagram(arrived_at, &packet.header, packet.payload.length()) {
+                packets.push(packet);
             }
-            recycle_payload(packet.payload);
         }
-        count
+        packets
+    }
+}
+
+impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
+    fn receive_batch(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
+        let (packets, mut bytes) = (self.take_arrivals(), Vec::with_capacity(MAX_DATAGRAM_SIZE));
+        for packet in &packets {
+            if let Some(forgery) = &packet.header.forgery {
+                self.link.lock_state().delivered_forgery = Some(**forgery);
+            }
+            bytes.clear();
+            packet.payload.append_to(&mut bytes);
+            handle_datagram(packet.header.source, &bytes);
+        }
+        packets.len()
     }
 
     fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
+        if transmits.is_empty() {
+            return 0;
+        }
         let (now, mut packets) = (self.link.clock.now(), Vec::with_capacity(transmits.len()));
+        let mut state = self.link.lock_state();
         for transmit in transmits {
-            self.link
-                .lock_state()
-                .send_datagram(now, transmit, &mut packets);
+            state.send_datagram(now, transmit, &mut packets);
         }
-        if !packets.is_empty() {
-            self.socket.send_packets(packets);
-        }
+        drop(state);
+        self.socket.send_packets(packets);
         transmits.len()
     }
 
