@@ -6,7 +6,7 @@ use anyhow::ensure;
 use proofcast_lab::campaign::{
     create_edge_outage_scenario, create_feed_partition_scenario, create_kickoff_scenario,
     create_mixed_outage_scenario, create_overload_control_scenario, create_overload_scenario,
-    create_partition_scenario, create_scenario, run_campaign,
+    create_partition_scenario, create_scenario, create_site_loss_scenario, run_campaign,
 };
 use proofcast_lab::plan::Plan;
 use proofcast_lab::report::TimelineTable;
@@ -47,6 +47,8 @@ enum ScheduleKind {
     Outage,
     /// The outage schedules with an edge group, whose hosts also restart
     EdgeOutage,
+    /// One of two regions loses all its hosts, alone or beside a fault of the store or of another host
+    SiteLoss,
     /// Partitions, pauses, restarts and drains of up to a minute, also before the first viewer joins
     Partition,
     /// Splitters that are cut off from each other lose their feeds, or lag
@@ -63,6 +65,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let create_scenario = match arguments.kind {
         ScheduleKind::Takeover => create_scenario,
         ScheduleKind::Outage => create_mixed_outage_scenario,
+        ScheduleKind::SiteLoss => create_site_loss_scenario,
         ScheduleKind::EdgeOutage => create_edge_outage_scenario,
         ScheduleKind::Partition => create_partition_scenario,
         ScheduleKind::FeedPartition => create_feed_partition_scenario,

@@ -7,6 +7,7 @@ mod overload;
 mod partition;
 mod pool;
 mod schedule;
+mod site_loss;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,6 +24,7 @@ pub use partition::{
 pub(crate) use pool::OrderedPool;
 pub use schedule::create_scenario;
 pub(crate) use schedule::{choose_item, create_fault};
+pub use site_loss::create_site_loss_scenario;
 
 use crate::plan::Plan;
 use crate::report::{Report, Verdict};

@@ -55,6 +55,7 @@ pub struct ConfigFile {
     pub private_addresses: BTreeMap<String, String>,
     #[serde(default)]
     pub regions: BTreeMap<RegionName, RegionConfig>,
+    pub geoip_file: Option<PathBuf>,
     pub store: StoreConfig,
     pub tickets: Option<TicketConfig>,
     pub browsers: Option<BrowserConfig>,
@@ -109,9 +110,9 @@ impl ConfigFile {
         (self.core_groups.as_ref()).is_none_or(|names| names.iter().any(|core| core == name))
     }
 
+    /// Reads `geoip_file`.
     pub fn load_regions(&self) -> Result<RegionTable, ConfigFileError> {
-        regions::create_table(&self.regions, &self.groups)
-            .map_err(|cause| ConfigFileError::new_invalid(&self.path, cause))
+        regions::load_table(self).map_err(|cause| ConfigFileError::new_invalid(&self.path, cause))
     }
 
     pub fn open_store(&self) -> Result<Box<dyn Store>, StoreError> {
@@ -245,6 +246,7 @@ impl ConfigFile {
         ]
         .into_iter()
         .chain(&mut config.spool_directory)
+        .chain(&mut config.geoip_file)
         .chain(
             config
                 .tickets
@@ -301,7 +303,7 @@ impl ConfigFile {
             )?;
             self.create_link()?;
         }
-        regions::create_table(&self.regions, &self.groups)?;
+        regions::parse_regions(self)?;
         self.store.validate()?;
         self.limits.validate()?;
         Ok(self.delivery.validate()?)
