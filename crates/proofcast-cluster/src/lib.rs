@@ -22,6 +22,7 @@ mod stream_event;
 mod subscriber_table;
 mod subscription;
 mod timing;
+mod trial;
 mod upstream_table;
 
 pub use crate::block_config::{

@@ -14,6 +14,7 @@ use crate::link_message::{Cursor, LinkMessage, LogEntry, Poll, Status, Subscript
 use crate::outbox::Outbox;
 use crate::request_router::{RequestRouter, Requester};
 use crate::subscriber_table::SubscriberTable;
+use crate::trial::Trial;
 use crate::upstream_table::{MAX_HOP_COUNT, UpstreamTable};
 use crate::{
     Channel, MessageFilter, MessageId, NodeEntry, NodeReport, NodeTable, RETENTION, SealerMessage,
@@ -25,8 +26,9 @@ pub struct Node {
     table: NodeTable,
     delivery: DeliveryParameters,
     log: BlockLog,
-    /// While the own sealer leads, the node subscribes nowhere. The election settles rivals.
+    /// While the own sealer leads, the node subscribes only for `trial`. The election settles rivals.
     is_sealing: bool,
+    trial: Option<Trial>,
     upstreams: UpstreamTable,
     subscribers: SubscriberTable,
     requests: RequestRouter,
@@ -68,6 +70,7 @@ impl Node {
             delivery: config.delivery,
             log: BlockLog::new(now, config.stream, config.has_tickets),
             is_sealing: false,
+            trial: None,
             upstreams: UpstreamTable::new(&config.table, process_id),
             subscribers: SubscriberTable::new(config.delivery.play_deadline()),
             requests: RequestRouter::default(),
@@ -135,6 +138,23 @@ impl Node {
     /// The node seals from its own sealer's [`SealerMessage::EpochStarted`] until this call.
     pub fn stop_sealing(&mut self) {
         self.is_sealing = false;
+        self.set_trial(None);
+    }
+
+    /// Measures the stream of the candidate at `candidate_index`, while the own sealer leads.
+    pub fn set_trial(&mut self, candidate_index: Option<usize>) {
+        let node_index =
+            candidate_index.and_then(|index| self.table.list_cores().get(index).copied());
+        if let Some(trial) = (self.trial).take_if(|trial| Some(trial.node_index) != node_index) {
+            // Its entries were discarded.
+            self.upstreams.restart_subscription(trial.node_index);
+        }
+        self.trial = self.trial.take().or(node_index.map(Trial::new));
+    }
+
+    /// Returns for how long the blocks of the trial have arrived in time.
+    pub fn get_trial_duration(&self, now: Time) -> Duration {
+        (self.trial.as_ref()).map_or(Duration::ZERO, |trial| trial.get_timely_duration(now))
     }
 
     /// Forgets the stream, because its epoch's certifier is revoked.
@@ -261,13 +281,16 @@ impl Node {
     }
 
     fn update_subscriptions(&mut self, now: Time, is_probing: bool) {
-        (self.upstreams).select_nodes(now, Some(&self.log).filter(|_| !self.is_sealing));
+        let log = Some(&self.log).filter(|_| !self.is_sealing);
+        let trial_index = self.trial.as_ref().map(|trial| trial.node_index);
+        self.upstreams.select_nodes(now, log, trial_index);
         for (node_index, cursor) in self.upstreams.take_due_polls(now, is_probing) {
             let poll = Poll {
                 sent_at: now,
                 subscription: cursor.map(|cursor| Subscription {
                     cursor,
-                    next_blocks: self.log.list_next_blocks(),
+                    next_blocks: log.map(BlockLog::list_next_blocks).unwrap_or_default(),
+                    is_trial: log.is_none(),
                 }),
                 report: (self.own_report.clone()).filter(|_| self.table.is_core(node_index)),
             };
@@ -305,8 +328,13 @@ impl Node {
         (cursor, sent_at, entry): (Cursor, Time, LogEntry),
         is_trusted: impl Fn(&EpochCertificate) -> bool,
     ) {
-        if self.is_sealing || !self.upstreams.accept_entry(node_index, cursor) {
+        if !self.upstreams.accept_entry(node_index, cursor) {
             return;
+        }
+        if self.is_sealing {
+            return (self.trial.iter_mut())
+                .filter(|trial| trial.node_index == node_index && entry.is_block())
+                .for_each(|trial| trial.record_block(now, sent_at));
         }
         let certificate = match &entry.message {
             SealerMessage::EpochStarted(start) => Some(&start.certificate),

@@ -55,6 +55,7 @@ impl SubscriberTable {
         let Some(Subscription {
             cursor,
             next_blocks,
+            is_trial,
         }) = subscription
         else {
             return;
@@ -68,7 +69,7 @@ impl SubscriberTable {
                 next_index: 0,
                 next_blocks: PerRendition::default(),
                 in_flight: VecDeque::new(),
-                min_sealed_at: now - backlog,
+                min_sealed_at: if is_trial { now } else { now - backlog },
             });
         (subscriber.renewed_at, subscriber.next_blocks) = (now, next_blocks);
         (subscriber.in_flight).retain(|(sequence, _)| *sequence >= cursor.sequence);

@@ -141,8 +141,9 @@ impl UpstreamTable {
         }
     }
 
-    /// Selects the upstream nodes, or none without `log`. A change makes their polls due.
-    pub fn select_nodes(&mut self, now: Time, log: Option<&BlockLog>) {
+    /// Selects the upstream nodes, or none without `log`, and also subscribes at `trial_index`.
+    /// A change makes their polls due.
+    pub fn select_nodes(&mut self, now: Time, log: Option<&BlockLog>, trial_index: Option<usize>) {
         let epoch = log.and_then(|log| Some(log.epoch()?.number()));
         let mut offers = Vec::from_iter(self.nodes.iter().filter_map(|(index, upstream)| {
             Some((upstream.get_offer(now, log?, epoch)?, *index, upstream))
@@ -186,7 +187,9 @@ impl UpstreamTable {
             if is_selected {
                 upstream.selected_at = now;
             }
-            if (is_selected || overlapping_indices.contains(index)) != upstream.cursor.is_some() {
+            let is_needed =
+                is_selected || overlapping_indices.contains(index) || trial_index == Some(*index);
+            if is_needed != upstream.cursor.is_some() {
                 self.last_subscription_id = self.last_subscription_id.wrapping_add(1);
                 upstream.cursor = upstream.cursor.is_none().then_some(Cursor {
                     subscription_id: self.last_subscription_id,

@@ -1,7 +1,6 @@
 //! This process's part in the election: it gathers the [`Evidence`], and tells the others its own.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use proofcast_cluster::{
@@ -14,6 +13,7 @@ use crate::candidate_table::{CandidateTable, IDLE_HEARTBEAT_INTERVAL};
 use crate::config::SealerConfig;
 use crate::election::{Action, Challenge, Evidence, State};
 use crate::epoch_allocator::EpochAllocator;
+use crate::flap_damper::FlapDamper;
 use crate::message::{
     Assignment, Candidacy, CandidateId, CandidateMessage, FeedRank, Heartbeat, SealerReport,
 };
@@ -26,10 +26,6 @@ const DISCOVERY_TIMEOUT: Duration = millis(1_500);
 
 /// After a pause of the process, its counts of viewers are this long out of date.
 const RECOUNT_DURATION: Duration = millis(1_000);
-
-/// A sealer that could not get its rival's blocks tries again after the first of these. Each failure
-/// doubles that, because every attempt stalls its viewers and begins two epochs.
-const DETACHMENT_DURATIONS: Range<Duration> = millis(4_000)..millis(64_000);
 
 pub struct Candidate {
     stream: StreamId,
@@ -50,8 +46,10 @@ pub struct Candidate {
     block_at: Option<Time>,
     /// Since when the block log has gained nothing although a sealer runs, as behind a one-way cut.
     unserved_since: Option<Time>,
-    /// The latest period of [`SealerReport::is_detached`].
-    detachment: Range<Time>,
+    damper: FlapDamper,
+    /// The candidate whose stream is on trial, and for how long that has arrived in time.
+    trial_index: Option<usize>,
+    trial_duration: Duration,
     /// These four are from the node's own report.
     is_serving: bool,
     is_active: bool,
@@ -108,7 +106,9 @@ impl Candidate {
             newest_block: None,
             block_at: None,
             unserved_since: None,
-            detachment: Time::MIN..Time::MIN,
+            damper: FlapDamper::default(),
+            trial_index: None,
+            trial_duration: Duration::ZERO,
             is_serving: false,
             is_active: false,
             viewer_count: 0,
@@ -140,6 +140,10 @@ impl Candidate {
 
     pub fn epochs_mut(&mut self) -> &mut EpochAllocator {
         &mut self.epochs
+    }
+
+    pub fn trial_index(&self) -> Option<usize> {
+        self.trial_index
     }
 
     pub fn has_audience(&self) -> bool {
@@ -180,7 +184,8 @@ impl Candidate {
         (self.newest_block, self.block_at) = (self.newest_block.max(Some(block)), Some(now));
     }
 
-    pub fn handle_own_report(&mut self, report: &NodeReport) {
+    pub fn handle_own_report(&mut self, report: &NodeReport, trial_duration: Duration) {
+        self.trial_duration = trial_duration;
         (self.is_serving, self.is_active) = (report.is_serving, report.is_active);
         self.viewer_count = report.viewer_count;
         self.rival_epoch = (report.later_epoch.as_ref()).map_or(Epoch(0), |later| later.epoch);
@@ -234,9 +239,11 @@ impl Candidate {
             let request = ControlOutput::ReserveEpochs { minimum, count };
             self.outputs.push_back(SealerOutput::Control(request));
         }
-        if (self.create_own_report(now, local)).is_some_and(|own| own.viewer_count == 0) {
+        let own = self.create_own_report(now, local);
+        if own.is_some_and(|own| own.viewer_count == 0) {
             self.deserted_at = now;
         }
+        self.trial_index = own.and_then(|own| self.select_trial(&own));
         let is_recent = |time: Option<Time>| time > Some(now - BLOCK_TIMEOUT);
         let is_unserved = is_recent(self.table.find_last_sign_of_sealer(self.newest_block))
             && !is_recent(self.block_at.max(self.resumed_at));
@@ -244,7 +251,7 @@ impl Candidate {
         if let Some(rival) = self.find_rival(now)
             && let Some(term) = &mut self.term
             && rival.epoch < term.epoch()
-            && !self.detachment.contains(&now)
+            && own.is_some_and(|own| !is_merge_deferred(&own, &rival))
             && now - term.renewed_at() < RECOUNT_DURATION
         {
             term.record_merge(rival.epoch);
@@ -253,17 +260,7 @@ impl Candidate {
         (self.state, action) = self.state.decide(now, &self.collect_evidence(now, local));
         match action? {
             Action::TakeOver { replaces_sealer } => {
-                if self.unserved_since.is_some() && !replaces_sealer {
-                    let Range { start, end } = DETACHMENT_DURATIONS;
-                    let previous = self.detachment.end - self.detachment.start;
-                    let is_repeated = self.detachment.end > now - start;
-                    self.detachment = now..now
-                        + if is_repeated {
-                            end.min(previous * 2)
-                        } else {
-                            start
-                        };
-                }
+                self.damper.record_takeover(now);
                 let sealer_epoch = self
                     .table
                     .find_sealer(now)
@@ -285,7 +282,8 @@ impl Candidate {
             Action::Stop => {
                 let report = self.create_own_report(now, local);
                 self.last_report = report.map(|report| (report, now + DISCOVERY_TIMEOUT));
-                self.term = None;
+                (self.term, self.trial_index) = (None, None);
+                self.damper.record_yield(now);
             }
         }
         self.block_at = Some(now);
@@ -401,21 +399,18 @@ impl Candidate {
 
     fn find_challenge(&self, now: Time, local: &LocalState) -> Option<Challenge> {
         let (term, own) = (self.term.as_ref()?, self.create_own_report(now, local)?);
-        if let Some(rival) = self
-            .find_rival(now)
-            .filter(|rival| !(rival.is_detached || own.is_detached))
-        {
-            let [strength, rival_strength] =
-                [own, rival].map(|report| (report.has_media, report.viewer_count));
-            let is_replaced = rival
-                .replaced_epoch
-                .is_some_and(|epoch| term.has_used_epoch(epoch));
-            if rival.epoch > own.epoch {
-                return Some(match is_replaced || rival_strength >= strength {
+        if let Some(rival) = self.find_rival(now) {
+            let is_weaker = own.get_strength() < rival.get_strength();
+            let is_replaced =
+                (rival.replaced_epoch).is_some_and(|epoch| term.has_used_epoch(epoch));
+            let is_due = is_replaced || !is_merge_deferred(&own, &rival);
+            if is_due && rival.epoch > own.epoch {
+                return Some(match is_replaced || is_weaker {
                     true => Challenge::StrongerRival,
                     false => Challenge::WeakerRival,
                 });
-            } else if strength >= rival_strength
+            } else if is_due
+                && !is_weaker
                 && rival.viewer_count > 0
                 && now - term.renewed_at() >= RECOUNT_DURATION
             {
@@ -442,6 +437,14 @@ impl Candidate {
             });
         ((self.table).find_rival(now, |epoch| epoch > term.epoch() || term.is_unmerged(epoch)))
             .or(stopped)
+    }
+
+    /// A lapse of the heartbeats ends no trial, because a new subscription would add to a slow link's queue.
+    fn select_trial(&self, own: &SealerReport) -> Option<usize> {
+        let term = self.term.as_ref()?;
+        self.table.find_rival_index(|rival| {
+            !term.has_used_epoch(rival.epoch) && rival.get_strength() > own.get_strength()
+        })
     }
 
     fn find_stuck_epoch(&self, now: Time) -> Epoch {
@@ -502,7 +505,10 @@ impl Candidate {
         Some(SealerReport {
             epoch: term.epoch(),
             replaced_epoch: term.replaced_epoch(),
-            is_detached: self.detachment.contains(&now),
+            is_detached: self.trial_duration < self.damper.trial_duration()
+                && local.has_media
+                && !self.is_recounting(now)
+                && (self.is_serving || viewer_count > 0),
             has_media: local.has_media,
             position: local.position,
             viewer_count: if self.is_recounting(now) {
@@ -512,4 +518,9 @@ impl Candidate {
             },
         })
     }
+}
+
+/// Returns whether both sealers continue, because the stronger one's stream may not reach the other.
+fn is_merge_deferred(first: &SealerReport, second: &SealerReport) -> bool {
+    std::cmp::min_by_key(first, second, |report| report.get_strength()).is_detached
 }

@@ -100,6 +100,17 @@ impl CandidateTable {
             .map(|(report, _)| report)
     }
 
+    /// Returns the candidate nearest to a sealer that `is_rival` selects, by the last heartbeats of any age.
+    pub fn find_rival_index(&self, is_rival: impl Fn(&SealerReport) -> bool) -> Option<usize> {
+        (self.heartbeats.iter())
+            .filter(|(_, (heartbeat, _))| heartbeat.sealer.as_ref().is_some_and(&is_rival))
+            .max_by_key(|(_, (heartbeat, heard_at))| {
+                // A sealer counts before a witness, unless only the witness is still heard.
+                *heard_at + IDLE_HEARTBEAT_INTERVAL * 2 * u32::from(heartbeat.assignment.is_some())
+            })
+            .map(|(index, _)| *index)
+    }
+
     /// Yields the last reports of the sealers that have just stopped.
     pub fn list_stopped_sealers(&self, now: Time) -> impl Iterator<Item = SealerReport> {
         (self.list_heartbeats(now)).filter_map(|(_, heartbeat)| heartbeat.last_report)

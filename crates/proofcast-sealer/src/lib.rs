@@ -14,6 +14,7 @@ mod epoch_keys;
 mod epoch_range;
 mod epoch_statements;
 mod feed_event;
+mod flap_damper;
 mod follower;
 mod history_announcer;
 mod ingest;

@@ -95,13 +95,20 @@ pub struct SealerReport {
     pub epoch: Epoch,
     /// The epoch whose sealer it has replaced although that still ran.
     pub replaced_epoch: Option<Epoch>,
-    /// Set while it seals because its rival's blocks did not reach it. Neither then yields to the other.
+    /// Set while a rival's stream has yet to pass its trial. It then does not yield, although it is the weaker.
     pub is_detached: bool,
     pub has_media: bool,
     /// Where the next block of its lowest rendition starts.
     pub position: u64,
     /// On all the nodes that follow it.
     pub viewer_count: u32,
+}
+
+impl SealerReport {
+    /// Orders two sealers. Of two that are equally strong, the one with the lower epoch yields.
+    pub fn get_strength(&self) -> (bool, u32, Epoch) {
+        (self.has_media, self.viewer_count, self.epoch)
+    }
 }
 
 /// The jobs that a sealer gives to other candidates.

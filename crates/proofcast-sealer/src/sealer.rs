@@ -116,9 +116,15 @@ impl Sealer {
         }
     }
 
-    /// Takes this node's report on every tick. Its `later_epoch` must be verified.
-    pub fn handle_own_report(&mut self, report: &NodeReport) {
-        self.candidate.handle_own_report(report);
+    /// Returns the candidate whose stream the node should measure, because this sealer would yield to it.
+    pub fn trial_index(&self) -> Option<usize> {
+        self.candidate.trial_index()
+    }
+
+    /// Takes this node's report on every tick. Its `later_epoch` must be verified. The stream of
+    /// [`Self::trial_index`] has arrived in time for `trial_duration`.
+    pub fn handle_own_report(&mut self, report: &NodeReport, trial_duration: Duration) {
+        self.candidate.handle_own_report(report, trial_duration);
     }
 
     /// Takes the report of the edge at `node_index`. Those of core nodes are part of their heartbeats.

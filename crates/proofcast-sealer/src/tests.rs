@@ -43,11 +43,14 @@ impl Subscription {
             has_records: true,
             ..ProcessState::default()
         };
-        sealer.handle_own_report(&NodeReport {
-            is_serving: true,
-            is_active: true,
-            ..NodeReport::default()
-        });
+        sealer.handle_own_report(
+            &NodeReport {
+                is_serving: true,
+                is_active: true,
+                ..NodeReport::default()
+            },
+            std::time::Duration::ZERO,
+        );
         for input in [
             ControlInput::EpochsReserved(Epoch(100)),
             ControlInput::Process(process),

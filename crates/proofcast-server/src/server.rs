@@ -181,7 +181,8 @@ impl Server {
                 (self.node.epoch()).map(|epoch| Box::new(epoch.certificate().clone()));
         }
         if let Some(sealer) = &mut self.sealer {
-            sealer.handle_own_report(&report);
+            sealer.handle_own_report(&report, self.node.get_trial_duration(now));
+            self.node.set_trial(sealer.trial_index());
         }
         self.node.handle_tick(now, report);
     }

@@ -162,9 +162,8 @@ fn each_link_class_plays_its_rendition_through_a_failover() {
     assert_eq!(report.verdict, Verdict::Pass, "{report}");
 }
 
-/// Heartbeats cross the link and the stream does not, so each core group takes the sealing from the other.
+/// Heartbeats cross the link and the stream does not, so each core group must seal for itself.
 #[test]
-#[should_panic(expected = "the sealers alternate")]
 fn congested_link_between_core_groups_rarely_changes_the_epoch() {
     let report = run_plan(&[
         "stream.bitrate_steps.0.bitrate_kbps=1000",
