@@ -30,7 +30,7 @@ pub struct BlockLog {
     /// The blocks within [`RETENTION`], and the statements that a subscriber needs with them.
     entries: VecDeque<StoredEntry>,
     next_index: u64,
-    /// The seal times of the newest block, and of the newest with media.
+    /// The seal time of the newest block or the start of its epoch, and the seal time of the newest media.
     block_sealed_at: Time,
     media_sealed_at: Time,
     events: VecDeque<(RenditionIndex, StreamEvent)>,
@@ -88,7 +88,7 @@ impl BlockLog {
         (followed.next_block > followed.first_block).then(|| BlockId(followed.next_block.0 - 1))
     }
 
-    /// Returns the time since the newest block's seal, or without one since the log's creation.
+    /// Returns the time since the newest block's seal, the epoch's start or the log's creation.
     pub fn get_block_idle(&self, now: Time) -> Duration {
         now - self.block_sealed_at
     }
@@ -166,8 +166,14 @@ impl BlockLog {
     }
 
     /// Appends `entry` unless it is a duplicate, of another epoch, or not genuine. It has left its node
-    /// at `sent_at` on the sealer's clock.
-    pub fn append_entry(&mut self, now: Time, sent_at: Time, entry: LogEntry, source: Source) {
+    /// at `sent_at` on the sealer's clock. Returns whether it was appended.
+    pub fn append_entry(
+        &mut self,
+        now: Time,
+        sent_at: Time,
+        entry: LogEntry,
+        source: Source,
+    ) -> bool {
         let event = match &entry.message {
             SealerMessage::EpochStarted(start) => {
                 self.start_epoch(now, sent_at, &entry, start, source)
@@ -179,7 +185,7 @@ impl BlockLog {
             _ => self.verify_statement(&entry),
         };
         let Some((event, followed)) = event.zip(self.get_followed(entry.rendition)) else {
-            return;
+            return false;
         };
         let (time, block) = match &event {
             StreamEvent::Block { block, .. } => (block.header.sealed_at, entry.block),
@@ -195,6 +201,7 @@ impl BlockLog {
             clock,
         });
         self.next_index += 1;
+        true
     }
 
     /// Drops the old blocks, the old statements that a later one replaces, and the epochs that only have those.
@@ -242,7 +249,7 @@ impl BlockLog {
         self.epochs.get(rendition)?.as_ref()
     }
 
-    fn is_new(&self, entry: &LogEntry) -> bool {
+    pub fn is_new(&self, entry: &LogEntry) -> bool {
         let Some(followed) = self.get_followed(entry.rendition) else {
             return false;
         };
@@ -296,6 +303,7 @@ impl BlockLog {
             }),
         };
         let clock = followed.get_clock(now);
+        self.block_sealed_at = now;
         *self.epochs.get_or_extend(entry.rendition, || None) = Some(followed);
         Some(StreamEvent::EpochStarted {
             epoch: Box::new(epoch),

@@ -4,6 +4,7 @@
 mod block_config;
 mod block_log;
 mod control;
+mod entry_queue;
 mod envelope;
 mod link_message;
 mod match_state;

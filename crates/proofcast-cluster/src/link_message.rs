@@ -34,6 +34,8 @@ pub struct Subscription {
     /// Acknowledges the earlier entries. A new ID starts a replay from `next_blocks`.
     pub cursor: Cursor,
     pub next_blocks: PerRendition<Option<BlockId>>,
+    /// For these renditions, blocks come without their media.
+    pub has_copies: PerRendition<bool>,
     /// Asks for no replay. See [`crate::trial`].
     pub is_trial: bool,
 }

@@ -1,15 +1,18 @@
 //! What every process does, whatever its roles: it gets the stream, and passes it on.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{
-    BlockId, DeliveryParameters, EpochCertificate, RenditionIndex, StreamId, Time, VerifiedEpoch,
+    BlockId, DeliveryParameters, EpochCertificate, PerRendition, RenditionIndex, StreamId, Time,
+    VerifiedEpoch,
 };
 
 use crate::block_log::{BlockLog, Source};
+use crate::entry_queue::{EntryQueue, ReceivedEntry};
 use crate::link_message::{Cursor, LinkMessage, LogEntry, Poll, Status, Subscription};
 use crate::outbox::Outbox;
 use crate::request_router::{RequestRouter, Requester};
@@ -26,6 +29,7 @@ pub struct Node {
     table: NodeTable,
     delivery: DeliveryParameters,
     log: BlockLog,
+    queue: EntryQueue,
     /// While the own sealer leads, the node subscribes only for `trial`. The election settles rivals.
     is_sealing: bool,
     trial: Option<Trial>,
@@ -69,6 +73,7 @@ impl Node {
         Self {
             delivery: config.delivery,
             log: BlockLog::new(now, config.stream, config.has_tickets),
+            queue: EntryQueue::default(),
             is_sealing: false,
             trial: None,
             upstreams: UpstreamTable::new(&config.table, process_id),
@@ -157,6 +162,31 @@ impl Node {
         (self.trial.as_ref()).map_or(Duration::ZERO, |trial| trial.get_timely_duration(now))
     }
 
+    /// Takes for each rendition whether the own feed has a block's media by the time that the block arrives.
+    pub fn set_feed_copies(&mut self, has_copies: PerRendition<bool>) {
+        self.queue.set_copies(has_copies);
+    }
+
+    /// Returns the positions of the media that [`Self::handle_feed_media`] must supply next.
+    pub fn find_awaited_media(&self) -> Option<(RenditionIndex, Range<u64>)> {
+        let entry = self.queue.get_first()?;
+        Some((
+            entry.rendition,
+            entry.get_block_data()?.find_omitted_positions()?,
+        ))
+    }
+
+    /// Takes what the own feed has at those positions. Media that the manifest does not list is fetched.
+    pub fn handle_feed_media(&mut self, now: Time, media: Bytes) {
+        if let Some(mut received) = self.queue.pop_entry() {
+            received.entry.set_media(media);
+            match self.append_entry(received) {
+                true => self.append_complete_entries(now),
+                false => self.fetch_omitted_media(now),
+            }
+        }
+    }
+
     /// Forgets the stream, because its epoch's certifier is revoked.
     pub fn clear_epochs(&mut self) {
         self.log.clear_epochs();
@@ -169,6 +199,9 @@ impl Node {
             self.answer_request(requester, None);
         }
         self.subscribers.expire_subscribers(now);
+        if self.queue.is_overdue(now) {
+            self.fetch_omitted_media(now);
+        }
         self.update_subscriptions(now, !self.is_sealing);
     }
 
@@ -186,6 +219,7 @@ impl Node {
         }
         let is_start = matches!(message, SealerMessage::EpochStarted(_));
         self.is_sealing |= is_start;
+        while is_start && self.queue.pop_entry().is_some() {}
         self.log.append_own_message(now, rendition, message);
         self.forward_entries(now);
         if is_start && rendition == RenditionIndex::LOWEST {
@@ -290,6 +324,10 @@ impl Node {
                 subscription: cursor.map(|cursor| Subscription {
                     cursor,
                     next_blocks: log.map(BlockLog::list_next_blocks).unwrap_or_default(),
+                    has_copies: match log.is_some() && self.table.is_core(node_index) {
+                        true => self.queue.list_copies(now),
+                        false => PerRendition::default(),
+                    },
                     is_trial: log.is_none(),
                 }),
                 report: (self.own_report.clone()).filter(|_| self.table.is_core(node_index)),
@@ -306,7 +344,11 @@ impl Node {
             false => self.delivery.get_block_retention(),
         };
         self.upstreams.insert_node(node_index, &self.table);
-        (self.subscribers).handle_poll(now, node_index, poll.subscription, backlog);
+        let subscription = (poll.subscription).filter(|subscription| {
+            self.table.is_core(node_index)
+                || self.subscribers.admit_edge(now, node_index, subscription)
+        });
+        (self.subscribers).handle_poll(now, node_index, subscription, backlog);
         self.send_status(now, node_index, Some(poll.sent_at));
         (self.subscribers).send_entries(now, node_index..=node_index, &self.log, &mut self.outbox);
         poll.report
@@ -355,8 +397,45 @@ impl Node {
         {
             return self.upstreams.restart_subscription(node_index);
         }
-        self.log.append_entry(now, sent_at, entry, source);
+        // An edge is never asked to omit media, and could otherwise hold up the other entries.
+        if source == Source::Core
+            || entry
+                .get_block_data()
+                .is_none_or(|data| data.find_omitted_positions().is_none())
+        {
+            self.queue.push_entry(ReceivedEntry {
+                entry,
+                source,
+                sent_at,
+                arrived_at: now,
+            });
+            self.append_complete_entries(now);
+        }
+    }
+
+    fn append_complete_entries(&mut self, now: Time) {
+        while !(self.find_awaited_media().is_some()
+            && (self.queue.get_first()).is_some_and(|entry| self.log.is_new(entry)))
+            && let Some(received) = self.queue.pop_entry()
+        {
+            self.append_entry(received);
+        }
         self.forward_entries(now);
+    }
+
+    fn append_entry(&mut self, received: ReceivedEntry) -> bool {
+        (self.log).append_entry(
+            received.arrived_at,
+            received.sent_at,
+            received.entry,
+            received.source,
+        )
+    }
+
+    fn fetch_omitted_media(&mut self, now: Time) {
+        self.queue.record_failure(now);
+        self.upstreams.restart_subscriptions();
+        self.update_subscriptions(now, false);
     }
 
     fn forward_entries(&mut self, now: Time) {

@@ -5,6 +5,8 @@ use std::mem::discriminant;
 use std::ops::RangeBounds;
 use std::time::Duration;
 
+use bytes::Bytes;
+use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::{BlockId, PerRendition, Time, millis};
 
 use crate::block_log::{BlockLog, StoredEntry};
@@ -15,7 +17,13 @@ use crate::{SealerMessage, outbox::Outbox};
 /// A replay lasts this long at most, and a subscription that is not renewed for as long ends.
 pub const WINDOW: Duration = millis(1_000);
 
+/// Each new subscription starts with a replay, so a stolen edge key could draw any number of streams.
+const EDGE_SUBSCRIPTIONS_PER_SECOND: f64 = 4.0;
+const EDGE_SUBSCRIPTION_BURST: f64 = 8.0;
+
 pub struct SubscriberTable {
+    /// By node index. They outlast the subscriptions.
+    edge_budgets: BTreeMap<usize, TokenBucket>,
     subscribers: BTreeMap<usize, Subscriber>,
     /// A subscriber that has fallen behind gets no older block.
     play_deadline: Duration,
@@ -29,6 +37,7 @@ struct Subscriber {
     next_index: u64,
     /// As of its last poll. It has everything before them.
     next_blocks: PerRendition<Option<BlockId>>,
+    has_copies: PerRendition<bool>,
     /// The sequence and the seal time of each unacknowledged block.
     in_flight: VecDeque<(u64, Time)>,
     /// Blocks that were sealed earlier are left out.
@@ -38,9 +47,27 @@ struct Subscriber {
 impl SubscriberTable {
     pub fn new(play_deadline: Duration) -> Self {
         Self {
+            edge_budgets: BTreeMap::new(),
             subscribers: BTreeMap::new(),
             play_deadline,
         }
+    }
+
+    /// Returns whether the edge at `node_index` has `subscription` already, or may start it.
+    pub fn admit_edge(
+        &mut self,
+        now: Time,
+        node_index: usize,
+        subscription: &Subscription,
+    ) -> bool {
+        (self.get_cursor(node_index))
+            .is_some_and(|cursor| cursor.subscription_id == subscription.cursor.subscription_id)
+            || (self.edge_budgets.entry(node_index))
+                .or_insert(TokenBucket::new(
+                    EDGE_SUBSCRIPTIONS_PER_SECOND,
+                    EDGE_SUBSCRIPTION_BURST,
+                ))
+                .try_take(now, 1.0)
     }
 
     /// A new subscription starts with the blocks of the last `backlog` that its node lacks.
@@ -55,6 +82,7 @@ impl SubscriberTable {
         let Some(Subscription {
             cursor,
             next_blocks,
+            has_copies,
             is_trial,
         }) = subscription
         else {
@@ -68,10 +96,12 @@ impl SubscriberTable {
                 renewed_at: now,
                 next_index: 0,
                 next_blocks: PerRendition::default(),
+                has_copies: PerRendition::default(),
                 in_flight: VecDeque::new(),
                 min_sealed_at: if is_trial { now } else { now - backlog },
             });
         (subscriber.renewed_at, subscriber.next_blocks) = (now, next_blocks);
+        subscriber.has_copies = has_copies;
         (subscriber.in_flight).retain(|(sequence, _)| *sequence >= cursor.sequence);
         self.subscribers.insert(node_index, subscriber);
     }
@@ -118,7 +148,11 @@ impl Subscriber {
                     self.in_flight
                         .push_back((self.cursor.sequence, stored.time));
                 }
-                let (sealer_time, entry) = (stored.clock.to_sealer_time(now), stored.entry.clone());
+                let (sealer_time, mut entry) =
+                    (stored.clock.to_sealer_time(now), stored.entry.clone());
+                if self.has_copies.get(entry.rendition) == Some(&true) {
+                    entry.set_media(Bytes::new());
+                }
                 outbox.send_message(
                     node_index,
                     &LinkMessage::Entry(self.cursor, sealer_time, entry.into()),

@@ -3,6 +3,8 @@
 //! Every message is serializable, and none holds a signing key. Whatever reaches a viewer is signed under
 //! the epoch key, so a subscriber can withhold it but not alter it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
@@ -83,7 +85,8 @@ pub struct LiveDocumentMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockData {
     manifest: Bytes,
-    media: Bytes,
+    /// Empty for a subscriber that has a copy of the feed.
+    pub(crate) media: Bytes,
     chunk_signatures: Vec<Signature>,
 }
 
@@ -98,6 +101,14 @@ impl From<SealedBlock> for BlockData {
 }
 
 impl BlockData {
+    /// Returns the unverified positions of the media, if that is omitted.
+    pub(crate) fn find_omitted_positions(&self) -> Option<Range<u64>> {
+        let manifest =
+            Manifest::parse(self.media.is_empty().then(|| self.manifest.clone())?).ok()?;
+        let start = manifest.header().position;
+        (manifest.length() > 0).then(|| start..start + manifest.length() as u64)
+    }
+
     /// Returns the block, if the key of `epoch` has signed its manifest and that lists its media.
     /// `block_keys` is empty for a stream without tickets.
     pub fn verify(self, epoch: &VerifiedEpoch, block_keys: &[BlockKey]) -> Option<SealedBlock> {

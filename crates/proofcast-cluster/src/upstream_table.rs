@@ -141,6 +141,10 @@ impl UpstreamTable {
         }
     }
 
+    pub fn restart_subscriptions(&mut self) {
+        (self.nodes.values_mut()).for_each(|upstream| upstream.cursor = None);
+    }
+
     /// Selects the upstream nodes, or none without `log`, and also subscribes at `trial_index`.
     /// A change makes their polls due.
     pub fn select_nodes(&mut self, now: Time, log: Option<&BlockLog>, trial_index: Option<usize>) {

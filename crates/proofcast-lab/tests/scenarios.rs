@@ -34,13 +34,11 @@ const PROMISED_MAXIMA: [(Metric, f64); 9] = [
 ];
 
 /// The expected failures. Each metric must be out of bounds in its file.
-const EXCEPTIONS: [(&str, Metric); 5] = [
+const EXCEPTIONS: [(&str, Metric); 4] = [
     // TCP's acknowledgments and the requests fill uplinks of 256 kb/s: journal/slow-uplinks.md.
     ("limits/mostly_phones.toml", Metric::OnTimeRatio),
     // MISS-4: the flush exceeds the downlinks, which puts the file outside the envelope.
     ("limits/long_flushed_stall.toml", Metric::OnTimeRatio),
-    // A regression: the standby's copy of the stream leaves the team 1.4 streams. See journal/subscriptions.md.
-    ("limits/short_splitter_uplink.toml", Metric::OnTimeRatio),
     // The file requires a full team's offload, and one copy for 20 viewers already costs more.
     ("saturated_splitter.toml", Metric::OffloadRatio),
     // SEC-2: some forgers sign only a number that the failed splitter never issues, so no manifest can

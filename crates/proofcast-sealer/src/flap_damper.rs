@@ -45,7 +45,7 @@ mod tests {
     fn each_relapse_extends_the_trial_and_a_minute_of_following_ends_it() {
         let (mut damper, mut now) = (FlapDamper::default(), Time::ZERO);
         let durations = [1, 1, 63, 1, 1, 64].map(|following_s| {
-            now += Duration::from_secs(following_s);
+            now = now + Duration::from_secs(following_s);
             damper.record_takeover(now);
             damper.record_yield(now);
             damper.trial_duration().as_secs()

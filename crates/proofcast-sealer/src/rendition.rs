@@ -12,7 +12,7 @@ use crate::active_epoch::ActiveEpoch;
 use crate::config::SealerConfig;
 use crate::feed_event::FeedEvent;
 use crate::follower::Follower;
-use crate::ingest::{convert_to_index, convert_to_position};
+use crate::ingest::{Ingest, convert_to_index, convert_to_position};
 use crate::leader::Leader;
 use crate::media_source::MediaSource;
 use crate::message::{FeedRank, RenditionMessage};
@@ -67,6 +67,10 @@ impl Rendition {
 
     pub fn lineage(&self) -> Option<Epoch> {
         self.lineage
+    }
+
+    pub fn ingest(&self) -> &Ingest {
+        self.source.ingest()
     }
 
     pub fn has_feed_ended(&self) -> bool {

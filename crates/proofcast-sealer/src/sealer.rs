@@ -1,8 +1,10 @@
 //! One process's sealer: routes its inputs to the election and to the renditions.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use proofcast_cluster::{
     CandidateStatus, ControlInput, ControlOutput, FeedStatus, HEARTBEAT_INTERVAL,
     HEARTBEAT_TIMEOUT, NodeReport, ProcessState, SealerInput, SealerMessage, SealerOutput,
@@ -114,6 +116,27 @@ impl Sealer {
         if let Some(rendition) = self.renditions.get_mut(rendition) {
             rendition.handle_stream_event(now, event);
         }
+    }
+
+    /// Returns for each rendition whether the own feed has a block's media by the time that the block arrives.
+    pub fn list_feed_copies(&self, now: Time) -> PerRendition<bool> {
+        (self
+            .renditions
+            .values()
+            .map(|rendition| rendition.ingest().has_timely_copy(now)))
+        .collect()
+    }
+
+    /// Returns what the own feed's lock predicts for `positions` of the timeline, once that has arrived.
+    pub fn find_feed_media(
+        &self,
+        rendition: RenditionIndex,
+        positions: Range<u64>,
+    ) -> Option<Bytes> {
+        self.renditions
+            .get(rendition)?
+            .ingest()
+            .find_own_media(positions)
     }
 
     /// Returns the candidate whose stream the node should measure, because this sealer would yield to it.

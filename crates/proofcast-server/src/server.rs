@@ -183,6 +183,7 @@ impl Server {
         if let Some(sealer) = &mut self.sealer {
             sealer.handle_own_report(&report, self.node.get_trial_duration(now));
             self.node.set_trial(sealer.trial_index());
+            self.node.set_feed_copies(sealer.list_feed_copies(now));
         }
         self.node.handle_tick(now, report);
     }
@@ -256,6 +257,11 @@ impl Server {
                     sealer.handle_stream_event(now, rendition, &event);
                 }
                 self.coordinator.handle_stream_event(now, rendition, event);
+            } else if let Some((rendition, positions)) = self.node.find_awaited_media()
+                && let Some(sealer) = &self.sealer
+                && let Some(media) = sealer.find_feed_media(rendition, positions)
+            {
+                self.node.handle_feed_media(now, media);
             } else if let Some((node_index, envelope)) = self.node.poll_transmit() {
                 self.coordinator.send_envelope(node_index, envelope);
             } else if let Some(sealer) = &mut self.sealer

@@ -507,6 +507,32 @@ impl Ingest {
         }
     }
 
+    /// Returns whether the own feed has every packet of the timeline, about as early as a block could bring it.
+    pub fn has_timely_copy(&self, now: Time) -> bool {
+        let feed = self.own_feed();
+        feed.lock().is_exact()
+            && self.count_own_pending().is_some()
+            && self
+                .skew()
+                .is_some_and(|skew| skew.lag() <= ARRIVAL_JITTER / 2)
+            && !feed.is_overdue(now)
+            && !self.selector.has_recent_own_loss(now)
+    }
+
+    /// Returns the own feed's packets at `positions` of the timeline, by the offset of its last match.
+    pub fn find_own_media(&self, positions: Range<u64>) -> Option<Bytes> {
+        let feed = self.own_feed();
+        let [start, end] = [positions.start, positions.end].map(|position| {
+            (convert_to_index(position) + feed.lock().feed_index())
+                .checked_sub(feed.lock().timeline_index())
+        });
+        let indices = start?..end.filter(|end| *end <= feed.packets().end_index())?;
+        let payloads: Option<Vec<_>> = indices
+            .map(|index| feed.packets().get_packet(index)?.payload.as_deref())
+            .collect();
+        Some(payloads?.concat().into())
+    }
+
     pub fn has_live_feed(&self, now: Time) -> bool {
         self.own_feed().is_live_at(now)
     }

@@ -262,6 +262,10 @@ impl SourceSelector {
         self.own_loss_at = Some(now);
     }
 
+    pub fn has_recent_own_loss(&self, now: Time) -> bool {
+        self.own_loss_at > Some(now - CROSS_CHECK_DURATION)
+    }
+
     fn get_wait_start(&self, now: Time) -> Time {
         (self.waiting_since)
             .filter(|_| self.waited_until >= Some(now - MAX_COUNTED_WAIT))
@@ -318,8 +322,7 @@ impl SourceSelector {
         silence: Duration,
         is_single_copy: bool,
     ) -> Option<WaitLimit> {
-        let needs_cross_check =
-            is_single_copy && self.own_loss_at > Some(now - CROSS_CHECK_DURATION);
+        let needs_cross_check = is_single_copy && self.has_recent_own_loss(now);
         let silence_wait = MAX_REPAIR_LAG.min(silence.saturating_mul(SILENCE_WAIT_FACTOR));
         let (max_lag, max_report_delay) = match (next.boundary, needs_cross_check) {
             // A locked feed has whatever is missing before an unlocked one, however much it lags.

@@ -1,7 +1,9 @@
 //! One splitter's feed loses bytes or lags, while the other's is intact.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use proofcast_cluster::Channel;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{DatagramOutcome, PACKET_SIZE, millis};
 use proofcast_splitter::Limits;
@@ -28,6 +30,45 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
         assert_eq!(active.repaired_feed_byte_count, lost_chunk_count * 1_316);
         assert_eq!(standby.takeover_count, 0);
     }
+}
+
+#[test]
+fn standby_is_sent_the_media_only_while_its_own_feed_lacks_it() {
+    static BYTE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut network = Network::start();
+    network.is_envelope_dropped = |envelope| {
+        if let Some((Channel::Subscription, _)) = Channel::split_envelope(envelope) {
+            BYTE_COUNT.fetch_add(envelope.len(), Ordering::Relaxed);
+        }
+        false
+    };
+    let mut measure_bytes = |standby_lag, settling_ms| {
+        network.feed_lags[1] = standby_lag;
+        network.run_for(settling_ms);
+        let source_size = network.source.len();
+        BYTE_COUNT.store(0, Ordering::Relaxed);
+        network.run_for(2_000);
+        let [sealer, standby] =
+            [0, 1].map(|index| network.splitters[index].get_status(network.now));
+        assert!(sealer.is_sealer && !standby.is_sealer);
+        (
+            BYTE_COUNT.load(Ordering::Relaxed),
+            network.source.len() - source_size,
+        )
+    };
+    let (copy_size, media_size) = measure_bytes(Some(0), 2_000);
+    for standby_lag in [None, Some(10)] {
+        let (size, _) = measure_bytes(standby_lag, 500);
+        assert!(
+            size >= copy_size + media_size * 9 / 10,
+            "{size}, {copy_size}, {media_size}"
+        );
+    }
+    let (size, _) = measure_bytes(Some(0), 15_000);
+    assert!(size <= copy_size + media_size / 10, "{size}, {copy_size}");
+    network.active_index = 1;
+    network.run_for(2_000);
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }
 
 #[test]
