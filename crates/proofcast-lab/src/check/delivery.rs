@@ -5,10 +5,10 @@ use std::ops::Range;
 use proofcast_proto::Time;
 
 use super::audience::{RECOVERY_TIME, Span, ViewerHistory};
-use super::{Checker, Scope, divide_counts, find_quantile, find_rank};
+use super::{Checker, Scope, divide_counts, find_rank};
 use crate::history::Latency;
 use crate::plan::END_MARGIN;
-use crate::report::INFINITE;
+use crate::report::{Distribution, INFINITE};
 use crate::time::{SECOND, convert_to_time, get_next_second};
 
 #[derive(Default)]
@@ -82,8 +82,8 @@ impl Checker<'_> {
         delivery
     }
 
-    /// Returns the 95th percentile over the joins in the scope's interval, or without any, over all joins.
-    pub(super) fn measure_startup(&self, scope: &Scope) -> Option<f64> {
+    /// Returns the milliseconds of the joins in the scope's interval, or without any, of all joins.
+    pub(super) fn list_startup_latencies(&self, scope: &Scope) -> Vec<f64> {
         let end_at = convert_to_time(self.plan.scenario.duration_s);
         let mut samples = Vec::new();
         for viewer in self.select_viewers(scope) {
@@ -107,7 +107,7 @@ impl Checker<'_> {
         if samples.iter().any(|(is_inside, _)| *is_inside) {
             samples.retain(|(is_inside, _)| *is_inside);
         }
-        find_quantile(samples.into_iter().map(|(_, latency)| latency), 0.95)
+        samples.into_iter().map(|(_, latency)| latency).collect()
     }
 
     /// Returns the milliseconds from the join until the viewer verifies the first chunk of a whole
@@ -167,6 +167,15 @@ impl Histogram {
             seen_count >= rank
         });
         (self.total_count > 0).then(|| index.map_or(INFINITE, |latency_ms| latency_ms as f64))
+    }
+
+    pub fn create_distribution(&self) -> Distribution {
+        let mut distribution = Distribution::default();
+        for (latency_ms, count) in self.counts.iter().enumerate() {
+            distribution.add_samples(latency_ms as f64, *count);
+        }
+        distribution.add_samples(INFINITE, self.total_count - self.counts.iter().sum::<u64>());
+        distribution
     }
 
     fn add_sample(&mut self, latency_ms: u16) {

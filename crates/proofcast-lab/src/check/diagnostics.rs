@@ -3,10 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
+use proofcast_proto::Time;
+
 use super::{Checker, Scope};
 use crate::history::Event;
 use crate::plan::Node;
-use crate::report::{Diagnostics, GroupDiagnostics, NotableEvent, WorstViewer};
+use crate::report::{
+    Diagnostics, Distribution, Distributions, GroupDiagnostics, NotableEvent, WorstViewer,
+};
 use crate::scenario::Selector;
 use crate::time::{SECOND, convert_to_seconds};
 
@@ -15,6 +19,21 @@ const SLOWEST_EXPULSION_COUNT: usize = 3;
 const LISTED_SECOND_COUNT: usize = 12;
 
 impl Checker<'_> {
+    pub(super) fn create_distributions(&self) -> Distributions {
+        let mut scope = self.create_scope();
+        scope.interval.start = Time::ZERO;
+        Distributions {
+            playout: self.measure_delivery(&scope).played.create_distribution(),
+            startup: Distribution::from_iter(self.list_startup_latencies(&scope)),
+            expulsion: (self.expulsions.timings.iter())
+                .map(|timing| timing.get_latency().as_secs_f64() * 1e3)
+                .collect(),
+            failovers: (self.server_faults.iter())
+                .map(|fault| Distribution::from_iter(self.list_recovery_latencies(&scope, fault)))
+                .collect(),
+        }
+    }
+
     pub(super) fn create_diagnostics(&self) -> Diagnostics {
         let scope = self.create_scope();
         let classes = self

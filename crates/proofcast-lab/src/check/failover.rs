@@ -104,42 +104,44 @@ impl Checker<'_> {
         latency
     }
 
-    /// Returns the 99th percentile, over faults and affected viewers, of the milliseconds from a fault
-    /// until the viewer verifies a chunk that was produced after it.
+    /// Returns the 99th percentile of the recovery latencies, over faults and affected viewers.
     pub(super) fn measure_viewer_recovery(&self, scope: &Scope) -> Option<f64> {
-        let mut samples = Vec::new();
-        for fault in (self.server_faults.iter())
+        let latencies = (self.server_faults.iter())
             .filter(|fault| scope.interval.contains(&fault.interval.start))
-        {
-            let (start, scope) = (
-                fault.interval.start,
-                Scope {
-                    interval: fault.interval.start..Time::MAX,
-                    ..scope.clone()
-                },
-            );
-            for (viewer, spans) in self.select_spans(&scope) {
-                let mut chunks = (spans.into_iter())
-                    .flat_map(|span| self.list_chunks(viewer, span.interval))
-                    .peekable();
-                if let Some(first_chunk) = self.list_chunks(viewer, scope.interval.clone()).next()
-                    && chunks.peek() == Some(&first_chunk)
-                    && fault.affects_team(self.plan, viewer.get_team(start))
-                {
-                    let verified_times = chunks.filter_map(|chunk| {
-                        let latency = Some(viewer.get_latency(chunk))
-                            .filter(|latency| *latency != Latency::MISSING)?;
-                        Some(chunk.produced_at + Duration::from_millis(latency.verified_ms.into()))
-                    });
-                    let recovered_at = verified_times.min().unwrap_or(self.plan.end_at);
-                    samples.push(
-                        (recovered_at - start.max(first_chunk.produced_at - MAX_FRAME_INTERVAL))
-                            .as_millis() as f64,
-                    );
-                }
+            .flat_map(|fault| self.list_recovery_latencies(scope, fault));
+        find_quantile(latencies, 0.99)
+    }
+
+    /// Returns, for each affected viewer, the milliseconds from `fault` until it verifies a chunk that
+    /// was produced after it.
+    pub(super) fn list_recovery_latencies(&self, scope: &Scope, fault: &ServerFault) -> Vec<f64> {
+        let start = fault.interval.start;
+        let scope = Scope {
+            interval: start..Time::MAX,
+            ..scope.clone()
+        };
+        let mut samples = Vec::new();
+        for (viewer, spans) in self.select_spans(&scope) {
+            let mut chunks = (spans.into_iter())
+                .flat_map(|span| self.list_chunks(viewer, span.interval))
+                .peekable();
+            if let Some(first_chunk) = self.list_chunks(viewer, scope.interval.clone()).next()
+                && chunks.peek() == Some(&first_chunk)
+                && fault.affects_team(self.plan, viewer.get_team(start))
+            {
+                let verified_times = chunks.filter_map(|chunk| {
+                    let latency = Some(viewer.get_latency(chunk))
+                        .filter(|latency| *latency != Latency::MISSING)?;
+                    Some(chunk.produced_at + Duration::from_millis(latency.verified_ms.into()))
+                });
+                let recovered_at = verified_times.min().unwrap_or(self.plan.end_at);
+                samples.push(
+                    (recovered_at - start.max(first_chunk.produced_at - MAX_FRAME_INTERVAL))
+                        .as_millis() as f64,
+                );
             }
         }
-        find_quantile(samples, 0.99)
+        samples
     }
 
     /// Returns, for each chunk that is due in `scope`, when it was produced and when the first viewer

@@ -55,7 +55,10 @@ impl Checker<'_> {
             (DeliveryLatencyP99Ms, delivery.verified.find_quantile(0.99)),
             (PlayoutLatencyP50Ms, delivery.played.find_quantile(0.5)),
             (PlayoutLatencyP99Ms, delivery.played.find_quantile(0.99)),
-            (StartupLatencyP95Ms, self.measure_startup(scope)),
+            (
+                StartupLatencyP95Ms,
+                find_quantile(self.list_startup_latencies(scope), 0.95),
+            ),
             (
                 InvalidPlayedChunkCount,
                 count_records(&|record| matches!(record.event, Event::InvalidPlay { .. })),

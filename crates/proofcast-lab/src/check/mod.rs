@@ -70,6 +70,7 @@ pub fn check_history(plan: &Plan, source: &Source, mut records: Vec<Record>, mod
         partial_reasons: Vec::new(),
         diagnostics: checker.create_diagnostics(),
         timeline: checker.create_timeline(),
+        distributions: checker.create_distributions(),
     };
     let unmeasured: Vec<_> = (report.criteria.iter())
         .filter(|result| result.required && result.outcome == Outcome::NotMeasured)

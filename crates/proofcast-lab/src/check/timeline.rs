@@ -45,6 +45,10 @@ impl Checker<'_> {
             second,
             honest_count: count_online(true),
             attacker_count: count_online(false),
+            counted_viewer_count: delivery.viewers.len(),
+            errored_viewer_count: (delivery.viewers.iter())
+                .filter(|viewer| viewer.missed_count > 0)
+                .count(),
             on_time_ratio: delivery.get_on_time_ratio(),
             error_free_ratio: delivery.get_error_free_ratio(),
             unaffected_error_free_ratio: unaffected_delivery.get_error_free_ratio(),

@@ -1,5 +1,6 @@
 //! The result of a run, as JSON, as a terminal summary (`Display`) and as one HTML page.
 
+mod distribution;
 mod progress;
 mod summary;
 mod timeline_table;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+pub use distribution::{Distribution, Distributions};
 pub use progress::Progress;
 pub use timeline_table::TimelineTable;
 
@@ -37,6 +39,7 @@ pub struct Report {
     pub machines: Vec<MachineReport>,
     pub diagnostics: Diagnostics,
     pub timeline: Vec<TimelineEntry>,
+    pub distributions: Distributions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -164,6 +167,9 @@ pub struct TimelineEntry {
     pub honest_count: usize,
     /// Attackers that are online and not banned.
     pub attacker_count: usize,
+    /// The honest viewers that count in this second, and those of them with a chunk that was not on time.
+    pub counted_viewer_count: usize,
+    pub errored_viewer_count: usize,
     pub on_time_ratio: Option<f64>,
     pub error_free_ratio: Option<f64>,
     /// Of the viewers that a criterion with `is_unaffected` covers.

@@ -103,6 +103,7 @@ pub async fn check_histories(
                 (Node::Peer(index), Event::Started { peer_id }) => Some((*peer_id, index)),
                 _ => None,
             });
+    let peer_ids = identities.clone().map(|(peer_id, _)| peer_id).collect();
     plan.replace_identities(stream, identities.collect());
 
     for fault in faults {
@@ -115,9 +116,8 @@ pub async fn check_histories(
             config.stream.root_key() == stream.root_key(),
             "the config and the histories are for different streams"
         );
-        history
-            .records
-            .extend(read_bans(&mut *config.open_store()?, &plan, stream_start)?);
+        let bans = read_bans(&mut *config.open_store()?, &plan, &peer_ids, stream_start)?;
+        history.records.extend(bans);
     }
     let mut report = history.create_report(&plan);
     report
@@ -222,16 +222,21 @@ fn check_shards(headers: &[Header]) -> anyhow::Result<proofcast_proto::StreamId>
     }
 }
 
-/// Returns the bans of the run, each at the time that its splitter gave it, and the store's listing.
+/// Returns the bans of `peer_ids`, each at the time that its splitter gave it, and the store's listing.
+/// The other teams of a broadcast have most of its bans, and their own checks read those proofs.
 fn read_bans(
     store: &mut dyn Store,
     plan: &Plan,
+    peer_ids: &BTreeSet<PublicKey>,
     stream_start: SystemTime,
 ) -> anyhow::Result<Vec<Record>> {
     let (mut records, mut banned_peers) = (Vec::new(), Vec::new());
     for start_index in (0..store.count_bans()?).step_by(BAN_PAGE_SIZE) {
         for entry in store.read_log(start_index, BAN_PAGE_SIZE)? {
             let peer_id = PublicKey(entry.key.peer_id);
+            if !peer_ids.contains(&peer_id) {
+                continue;
+            }
             // The store rounds down, which could put a ban before a join that preceded it.
             let at = convert_wall_time(
                 SystemTime::UNIX_EPOCH

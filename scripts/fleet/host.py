@@ -1,0 +1,200 @@
+"""Runs one host's part: its servers and their faults, or its teams and their checks."""
+
+import gzip
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from inventory import Fault, Port, Region, Team, load_inventory, load_scenario
+from monitor import fetch_status, take_sample
+from preparation import write_cache_config
+
+# The first process of a group to start becomes its active splitter.
+STANDBY_DELAY_S = 3
+
+# After the run, the last bans reach the store.
+SETTLING_TIME_S = 3
+
+
+class Host:
+    def __init__(self, program: Path, site: Path, address: str, start_at: int, output: Path):
+        self.program, self.site, self.address = program.resolve(), site.resolve(), address
+        self.start_at, self.output = start_at, output.resolve()
+        self.inventory = load_inventory(site / "inventory.toml")
+        self.scenario = load_scenario(site / "scenario.toml")
+        self.region = self.inventory.find_region(address)
+        if self.region is None and address != self.inventory.source:
+            raise ValueError(f"the inventory does not list {address}")
+        self.teams = [team for team in self.inventory.list_teams() if team.host == address]
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.faults: list[str] = []
+
+    def run(self, interface: str, thread_count: int | None) -> None:
+        self.output.mkdir(parents=True)
+        try:
+            if self.address == self.inventory.source:
+                self.start_source()
+            if self.region:
+                self.start_servers(self.region)
+                self.start_audience(self.region, thread_count)
+            samples = self.monitor_run(interface)
+            self.write_result(samples, {team.name: self.check_team(team) for team in self.teams})
+            if "etcd" in self.processes:
+                # The other hosts' checks read the store.
+                self.end_processes(self.processes.keys() - {"etcd"})
+                signal.pause()
+        finally:
+            self.end_processes(set(self.processes))
+
+    def start_process(self, name: str, *command: object) -> None:
+        with (self.output / f"{name}.log").open("wb") as log:
+            self.processes[name] = subprocess.Popen(
+                list(map(str, command)), stdout=log, stderr=log, cwd=self.output
+            )
+
+    def end_processes(self, names: set[str]) -> None:
+        for name in names:
+            self.processes[name].kill()
+            self.processes[name].wait()
+
+    def start_source(self) -> None:
+        outputs = [f"--output=udp://{each.core}:{Port.FEED}" for each in self.inventory.regions]
+        self.start_process(
+            "source",
+            *(self.program, "lab", "source", self.site / "scenario.toml", *outputs),
+            *(f"--start-at={self.start_at}", "--history=source.history"),
+        )
+
+    def start_servers(self, region: Region) -> None:
+        if self.address == region.store:
+            peer_urls = {
+                each.name: f"http://{each.store}:{Port.STORE_PEER}"
+                for each in self.inventory.regions
+            }
+            client_url = f"http://{self.address}:{Port.STORE}"
+            self.start_process(
+                "etcd",
+                *("etcd", f"--name={region.name}", "--data-dir=etcd"),
+                *(f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"),
+                f"--listen-peer-urls={peer_urls[region.name]}",
+                f"--initial-advertise-peer-urls={peer_urls[region.name]}",
+                "--initial-cluster=" + ",".join(f"{k}={url}" for k, url in peer_urls.items()),
+            )
+        if self.address == region.core:
+            feed = f"udp://{self.address}:{Port.FEED}?allow={self.inventory.source}"
+            self.start_splitter(f"--input={feed}")
+        for addresses in region.groups.values():
+            if self.address in addresses:
+                time.sleep(STANDBY_DELAY_S * addresses.index(self.address))
+                self.start_splitter()
+
+    def start_splitter(self, *arguments: str) -> None:
+        self.start_process(
+            "splitter",
+            *(self.program, "splitter", "--config", self.site / "splitter.toml", *arguments),
+            f"--listen={self.address}:{Port.SPLITTER}",
+            f"--origin={self.address}:{Port.ORIGIN}",
+            f"--admin={self.get_admin_address()}:{Port.ADMIN}",
+        )
+
+    def get_admin_address(self) -> str:
+        """Returns a loopback address that no other host on the same machine has."""
+        return "127." + self.address.partition(".")[2]
+
+    def start_audience(self, region: Region, thread_count: int | None) -> None:
+        if not self.teams:
+            return
+        index = region.audience.index(self.address)
+        origins = {
+            each.name: each.list_edges()[-1 - index % len(each.list_edges())]
+            for each in self.inventory.regions
+        }
+        config = write_cache_config(
+            self.site, self.output, origins.pop(region.name), list(origins.values())
+        )
+        self.start_process("nginx", "nginx", "-p", self.output, "-c", config, "-e", "stderr")
+        for team in self.teams:
+            self.start_process(
+                team.name,
+                *(self.program, "lab", "swarm", self.site / "stream.link"),
+                *self.list_team_arguments(team),
+                *(f"--group={team.group}", f"--team={team.index}", f"--start-at={self.start_at}"),
+                *("--root-key", self.site / "root.key", f"--history={team.name}.history"),
+                *([f"--threads={thread_count}"] if thread_count else []),
+            )
+
+    def list_team_arguments(self, team: Team) -> list[str]:
+        """Gives the team only the faults that reach it, because each one excuses some seconds."""
+        faults = ",".join(
+            f'{{kind = "splitter_power_loss", at_s = {self.get_fault_second(fault)}}}'
+            for fault in team.faults
+        )
+        return [
+            *(str(self.site / "scenario.toml"), f"--config={self.site / 'splitter.toml'}"),
+            *(f"--seed={team.seed}", f"--set=faults=[{faults}]"),
+        ]
+
+    def get_fault_second(self, fault: Fault) -> int:
+        return int(self.scenario["faults"][fault]["at_s"])
+
+    def monitor_run(self, interface: str) -> list[dict[str, Any]]:
+        samples, status = [], None
+        for second in range(int(self.scenario["duration_s"]) + SETTLING_TIME_S):
+            time.sleep(max(0, self.start_at + second - time.time()))
+            for fault in Fault:
+                if second == self.get_fault_second(fault) and self.is_target(fault, status):
+                    self.stop_servers(fault)
+            is_serving = "splitter" in self.processes and not self.faults
+            status = fetch_status(self.get_admin_address()) if is_serving else None
+            samples.append(take_sample(interface, status))
+        return samples
+
+    def is_target(self, fault: Fault, status: dict[str, Any] | None) -> bool:
+        match fault:
+            case Fault.SEALER:
+                return status is not None and status["is_sealer"]
+            case Fault.SPLITTER:
+                return status is not None and (status["role"], status["group"]["name"]) == (
+                    "active",
+                    self.inventory.get_failing_group(),
+                )
+            case Fault.SITE:
+                return self.region == self.inventory.get_failing_region()
+
+    def stop_servers(self, fault: Fault) -> None:
+        """As in a power loss, no connection closes."""
+        for name in self.processes.keys() & {"splitter", "etcd" if fault == Fault.SITE else ""}:
+            self.processes[name].send_signal(signal.SIGSTOP)
+            self.faults.append(fault.name)
+
+    def check_team(self, team: Team) -> dict[str, Any] | None:
+        """Returns the team's report, or `None` if its check could not make one."""
+        self.processes[team.name].wait()
+        report = self.output / f"{team.name}.json"
+        self.start_process(
+            f"{team.name}.check",
+            *(self.program, "lab", "check", *self.list_team_arguments(team)),
+            *(f"{team.name}.history", "--report", report),
+            *(
+                f"--fault={index}={self.start_at + self.get_fault_second(fault)}"
+                for index, fault in enumerate(team.faults)
+            ),
+        )
+        self.processes[f"{team.name}.check"].wait()
+        return json.loads(report.read_text()) if report.exists() else None
+
+    def write_result(self, samples: list[dict[str, Any]], reports: dict[str, Any]) -> None:
+        servers = self.processes.keys() & {"splitter", "etcd", "nginx"}
+        result = {
+            "address": self.address,
+            "faults": self.faults,
+            "exited": sorted(name for name in servers if self.processes[name].poll() is not None),
+            "samples": samples,
+            "reports": reports,
+        }
+        partial_path = self.output / "result.partial"
+        partial_path.write_bytes(gzip.compress(json.dumps(result).encode()))
+        partial_path.rename(self.output / "result.json.gz")

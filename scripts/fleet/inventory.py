@@ -1,0 +1,123 @@
+"""The hosts of a run, and the teams and faults of each."""
+
+import ipaddress
+import tomllib
+from dataclasses import dataclass
+from enum import IntEnum
+from pathlib import Path
+from typing import Any
+
+CORE_GROUP = "core"
+
+
+class Port(IntEnum):
+    STORE = 2379
+    STORE_PEER = 2380
+    FEED = 5000
+    SPLITTER = 7000
+    ORIGIN = 7080
+    CACHE = 7081
+    ADMIN = 9470
+
+
+class Fault(IntEnum):
+    """The indices of the scenario's faults."""
+
+    SEALER = 0
+    SPLITTER = 1
+    SITE = 2
+
+
+@dataclass(frozen=True)
+class Region:
+    name: str
+    core: str
+    store: str
+    groups: dict[str, list[str]]
+    audience: list[str]
+
+    def list_edges(self) -> list[str]:
+        return [address for addresses in self.groups.values() for address in addresses]
+
+
+@dataclass(frozen=True)
+class Team:
+    name: str
+    group: str
+    index: int
+    seed: int
+    host: str
+    faults: list[Fault]
+
+
+@dataclass(frozen=True)
+class Inventory:
+    source: str
+    teams_per_group: int
+    uplink_kbps: int
+    first_seed: int
+    regions: list[Region]
+
+    def find_region(self, address: str) -> Region | None:
+        for region in self.regions:
+            if address in (region.core, region.store, *region.list_edges(), *region.audience):
+                return region
+        return None
+
+    def get_failing_group(self) -> str:
+        """Returns the group that loses its active splitter."""
+        return next(group for region in self.regions if region.audience for group in region.groups)
+
+    def get_failing_region(self) -> Region:
+        """Returns the region that loses its servers. Its audience stays."""
+        return self.regions[-1]
+
+    def list_teams(self) -> list[Team]:
+        teams: list[Team] = []
+        for region in self.regions:
+            slots = [
+                (group, index) for group in region.groups for index in range(self.teams_per_group)
+            ]
+            for number, (group, index) in enumerate(slots if region.audience else []):
+                faults = [Fault.SEALER]
+                if group == self.get_failing_group():
+                    faults.append(Fault.SPLITTER)
+                if region == self.get_failing_region():
+                    faults.append(Fault.SITE)
+                host = region.audience[number % len(region.audience)]
+                seed = self.first_seed + len(teams)
+                teams.append(Team(f"{group}.{index}", group, index, seed, host, faults))
+        return teams
+
+
+def load_inventory(path: Path) -> Inventory:
+    table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    try:
+        regions = [parse_region(name, **fields) for name, fields in table.pop("regions").items()]
+        inventory = Inventory(regions=regions, **table)
+    except (KeyError, TypeError) as error:
+        raise ValueError(f"{path} has a missing or unknown key: {error}") from error
+    if len(regions) < 3:
+        raise ValueError(f"{path} has {len(regions)} regions; the store needs 3 to lose one")
+    splitters = [address for region in regions for address in (region.core, *region.list_edges())]
+    if len(set(splitters)) < len(splitters):
+        raise ValueError(f"{path} gives one address to two splitter processes")
+    return inventory
+
+
+def parse_region(
+    name: str, core: str, store: str, groups: list[list[str]], audience: list[str]
+) -> Region:
+    named_groups = {f"{name}{index}": addresses for index, addresses in enumerate(groups)}
+    region = Region(name, core, store, named_groups, audience)
+    for address in (core, store, *region.list_edges(), *audience):
+        ipaddress.IPv4Address(address)
+    return region
+
+
+def load_scenario(path: Path) -> dict[str, Any]:
+    scenario = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    fault_count = len(scenario.get("faults", []))
+    if fault_count != len(Fault):
+        raise ValueError(f"{path} has {fault_count} faults, expected {len(Fault)}")
+    return scenario
