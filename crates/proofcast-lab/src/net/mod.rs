@@ -17,5 +17,5 @@ mod tickets;
 mod usage;
 
 pub use local::{run_node, run_scenario};
-pub use placement::Placement;
+pub use placement::{GroupChoice, Placement};
 pub use tickets::TicketIssuer;

@@ -64,7 +64,7 @@ pub struct PreloadArguments {
 pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     let link = load_link(&arguments.link)?;
     let options = LoadOptions {
-        placement: load_placement(arguments.config.as_deref(), &link)?,
+        placement: load_placement(arguments.config.as_deref(), None, &link)?.0,
         link,
         viewer_count: arguments.viewers as usize,
         joins_per_second: arguments.join_rate.get().into(),

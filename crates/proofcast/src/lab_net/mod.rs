@@ -6,7 +6,7 @@ mod swarm;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use proofcast_lab::net::{self, Placement, TicketIssuer};
+use proofcast_lab::net::{self, GroupChoice, Placement, TicketIssuer};
 use proofcast_lab::plan::Plan;
 use proofcast_lab::report::Report;
 use proofcast_node::config::ConfigFile;
@@ -89,10 +89,18 @@ pub fn run_scenario(plan: &Plan) -> anyhow::Result<Report> {
     })
 }
 
-fn load_placement(config: Option<&Path>, link: &StreamLink) -> anyhow::Result<Placement> {
-    config.map_or(Ok(Placement::UNKNOWN), |path| {
-        Placement::load(&ConfigFile::load(path)?, link.stream)
-    })
+fn load_placement(
+    config: Option<&Path>,
+    group_name: Option<&str>,
+    link: &StreamLink,
+) -> anyhow::Result<(Placement, Option<GroupChoice>)> {
+    let Some(config) = config.map(ConfigFile::load).transpose()? else {
+        return Ok((Placement::UNKNOWN, None));
+    };
+    Ok((
+        Placement::load(&config, link.stream)?,
+        GroupChoice::load(&config, group_name)?,
+    ))
 }
 
 fn select_thread_count(argument: Option<NonZeroUsize>) -> std::io::Result<usize> {

@@ -30,6 +30,9 @@ pub struct SwarmArguments {
     /// Choose identities that all belong in this team
     #[arg(long, value_name = "INDEX", requires = "config")]
     team: Option<usize>,
+    /// The group of that team, if the config has several
+    #[arg(long, value_name = "NAME", requires = "team")]
+    group: Option<String>,
     /// The splitter.toml, for --team
     #[arg(long, value_name = "FILE", requires = "team")]
     config: Option<PathBuf>,
@@ -81,8 +84,14 @@ struct RecordingArguments {
 
 pub async fn run_swarm(arguments: SwarmArguments) -> anyhow::Result<()> {
     let (link, recording) = (load_link(&arguments.link)?, arguments.recording);
+    let (placement, group) = load_placement(
+        arguments.config.as_deref(),
+        arguments.group.as_deref(),
+        &link,
+    )?;
     let options = SwarmOptions {
-        placement: load_placement(arguments.config.as_deref(), &link)?,
+        placement,
+        group,
         link,
         stream_start: recording.start_at,
         history_path: &recording.history,

@@ -1,6 +1,6 @@
 //! The identities with which a swarm joins a real broadcast.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::SystemTime;
 
 use proofcast_proto::wire::encode_message;
@@ -9,7 +9,7 @@ use proofcast_viewer::ViewerConfig;
 
 use crate::attack::PeerRole;
 use crate::net::shaping::Cache;
-use crate::net::{Placement, TicketIssuer};
+use crate::net::{GroupChoice, Placement, TicketIssuer};
 use crate::plan::Plan;
 
 pub struct Broadcast {
@@ -18,6 +18,8 @@ pub struct Broadcast {
     pub(super) stream_start: SystemTime,
     pub(super) placement: Placement,
     pub(super) team_index: usize,
+    /// With the address under which the splitters see this machine.
+    pub(super) group: Option<(GroupChoice, IpAddr)>,
     pub(super) root_key: Option<SecretKey>,
     pub(super) ticket_issuer: Option<TicketIssuer>,
 }
@@ -57,7 +59,11 @@ impl Broadcast {
             let mut seed = [0; 32];
             seeds.fill(&mut seed);
             let identity = SecretKey::from_bytes(&seed);
-            if self.placement.get_team_index(&identity, secret.is_some()) == self.team_index {
+            if self.placement.get_team_index(&identity, secret.is_some()) == self.team_index
+                && self.group.as_ref().is_none_or(|(group, address)| {
+                    (self.placement).is_in_group(&identity, secret.is_some(), *address, group)
+                })
+            {
                 return identity;
             }
         }
@@ -85,6 +91,7 @@ mod tests {
             stream_start: SystemTime::UNIX_EPOCH,
             placement: Placement::UNKNOWN,
             team_index: 0,
+            group: None,
             root_key: None,
             ticket_issuer: None,
         };

@@ -29,7 +29,7 @@ use super::peer::PeerContext;
 use super::shaping::{Cache, DirectTransport};
 use super::system::{Workers, reserve_descriptors, resolve_link};
 use super::usage::{get_cpu_time, read_peak_memory_mib};
-use super::{Placement, TicketIssuer};
+use super::{GroupChoice, Placement, TicketIssuer};
 use crate::attack::{BehaviorKind, SenderAuth};
 use crate::plan::Plan;
 use crate::report::{Progress, SwarmUsage};
@@ -47,8 +47,9 @@ pub struct SwarmOptions<'a> {
     /// This process runs the peers whose index is `shard_index` modulo `shard_count`.
     pub shard_index: usize,
     pub shard_count: usize,
-    /// Every identity is chosen to belong in `team_index`.
+    /// Every identity is chosen to belong in `team_index` of `group`.
     pub placement: Placement,
+    pub group: Option<GroupChoice>,
     pub team_index: usize,
     /// Issues the monitors' credentials. Without it they join as ordinary viewers.
     pub root_key: Option<SecretKey>,
@@ -87,6 +88,19 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
     };
 
     let clock = StreamClock::from_wall_time(stream_start);
+    let transport = DirectTransport::new(clock, &splitters);
+    let group = match options.group {
+        Some(group) => {
+            // Connecting a UDP socket sends nothing. It only selects the route's source address.
+            let socket = std::net::UdpSocket::bind("0.0.0.0:0")?;
+            socket.connect(splitters[0])?;
+            let address = socket.local_addr()?.ip();
+            group.check_address(address)?;
+            Some((group, address))
+        }
+        None => None,
+    };
+    let has_chosen_team = group.is_some() || options.placement.team_count > 1;
     let mut plan = Plan::new(scenario);
     // A UDP socket with its duplicate, and a connection with its replacement.
     let descriptor_count = 4 + cache.as_ref().map_or(0, |_| Cache::DESCRIPTORS_PER_VIEWER);
@@ -106,13 +120,13 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
             .into_iter()
             .map(Entry::Unsupported),
     );
-    let transport = DirectTransport::new(clock, &splitters);
     let broadcast = Broadcast {
         splitters,
         cache,
         stream_start,
         placement: options.placement,
         team_index: options.team_index,
+        group,
         root_key: options.root_key,
         ticket_issuer: options.ticket_issuer,
     };
@@ -145,7 +159,7 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
         let [memory_datagram_count, socket_datagram_count] = transport.count_datagrams();
         let elapsed = (clock.now() - started_at).max(SECOND);
         history.write_entries([Entry::SwarmUsage(SwarmUsage {
-            chosen_team_index: (options.placement.team_count > 1).then_some(options.team_index),
+            chosen_team_index: has_chosen_team.then_some(options.team_index),
             thread_count: options.thread_count,
             mean_cpu_cores: (get_cpu_time() - initial_cpu_time).div_duration_f64(elapsed),
             peak_memory_mib: read_peak_memory_mib(),
