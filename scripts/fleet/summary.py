@@ -21,6 +21,7 @@ ZERO_METRICS = (
     "missed_expulsion_count",
     "banned_admission_count",
     "unscheduled_exit_count",
+    "lost_ban_count",
 )
 MIN_ERROR_FREE_RATIO = 0.999
 MIN_ERROR_FREE_RATIO_OUTSIDE_FAULTS = 0.9999
@@ -180,7 +181,11 @@ def list_missed_targets(summary: Table) -> list[str]:
         failures.append(f"offload_ratio is {offload:.4f}, expected at least {MIN_OFFLOAD_RATIO}")
     maxima = [
         *((name, count, 0) for name, count in summary["counts"].items()),
-        ("the slowest expulsion", summary["latencies_ms"]["expulsion"].get("max"), MAX_EXPULSION_MS),
+        (
+            "the slowest expulsion",
+            summary["latencies_ms"]["expulsion"].get("max"),
+            MAX_EXPULSION_MS,
+        ),
         *(
             (f"the slowest takeover from the {name}", quantiles.get("max"), MAX_TAKEOVER_MS)
             for name, quantiles in summary["takeovers_ms"].items()

@@ -230,30 +230,33 @@ fn read_bans(
     peer_ids: &BTreeSet<PublicKey>,
     stream_start: SystemTime,
 ) -> anyhow::Result<Vec<Record>> {
-    let (mut records, mut banned_peers) = (Vec::new(), Vec::new());
+    let (mut own_bans, mut banned_peers) = (Vec::new(), Vec::new());
     for start_index in (0..store.count_bans()?).step_by(BAN_PAGE_SIZE) {
         for entry in store.read_log(start_index, BAN_PAGE_SIZE)? {
             let peer_id = PublicKey(entry.key.peer_id);
-            if !peer_ids.contains(&peer_id) {
-                continue;
-            }
             // The store rounds down, which could put a ban before a join that preceded it.
             let at = convert_wall_time(
                 SystemTime::UNIX_EPOCH
                     + Duration::from_millis(entry.key.banned_at_unix_ms.saturating_add(1)),
                 stream_start,
             );
-            if (Time::ZERO..plan.end_at).contains(&at) {
-                let proof = store.get_proof(&peer_id.0)?.unwrap_or_default().into();
-                records.push(Record {
-                    at,
-                    node: Node::Host(0),
-                    event: Event::Banned { peer_id, proof },
-                });
+            if peer_ids.contains(&peer_id) && (Time::ZERO..plan.end_at).contains(&at) {
+                own_bans.push((at, peer_id));
             }
             banned_peers.push(peer_id);
         }
     }
+    let own_ids = Vec::from_iter(own_bans.iter().map(|(_, peer_id)| peer_id.0));
+    let mut records: Vec<_> = (own_bans.into_iter().zip(store.get_proofs(&own_ids)?))
+        .map(|((at, peer_id), proof)| Record {
+            at,
+            node: Node::Host(0),
+            event: Event::Banned {
+                peer_id,
+                proof: proof.unwrap_or_default().into(),
+            },
+        })
+        .collect();
     records.push(Record {
         at: plan.end_at,
         node: Node::Host(0),
