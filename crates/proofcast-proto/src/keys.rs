@@ -2,17 +2,19 @@
 
 #[cfg(feature = "lab")]
 pub mod shared_results;
+mod signer;
 
 use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "lab")]
 use self::shared_results::share_result;
+use self::signer::Signer;
 use crate::wire::{Malformed, Reader};
 use crate::{Epoch, StreamId, StreamName};
 
@@ -24,7 +26,7 @@ const CERTIFICATE_SIZE_WITHOUT_EXPIRY: usize = 97;
 
 /// An Ed25519 secret key.
 #[derive(Clone, Debug)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey(SigningKey, Signer);
 
 /// An Ed25519 public key. Its text form is 64 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -113,7 +115,7 @@ pub(crate) enum Domain {
 
 impl SecretKey {
     pub fn from_bytes(seed: &[u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(seed))
+        Self(SigningKey::from_bytes(seed), Signer::default())
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {
@@ -125,7 +127,7 @@ impl SecretKey {
     }
 
     pub(crate) fn sign(&self, statement: &[u8]) -> Signature {
-        let signature = self.0.sign(statement);
+        let signature = self.1.sign_statement(&self.0, statement);
         Signature([*signature.r_bytes(), *signature.s_bytes()])
     }
 
