@@ -84,7 +84,28 @@ The first playlist of a running viewer took 12 ms, because it is packaged from t
 One CI run in four failed in `hls-parser` after a viewer's freeze: a part that was not its segment's last had under 85% of the target. The playlist was not kept. By reading, only a part that begins with a keyframe
 could be that short, which the specification allows and that parser does not. Such a part now gets the same minimum as the others. The failure was not reproduced, so this cause is inferred.
 
-## An intermittent stall with a 6 s GOP
+## Shaka showed only keyframes
 
-In `hls.test.js`, the step that freezes the viewer for 5 s takes 22 to 31 s with a 6 s GOP. In 2 of 10 runs since the servers' redesign it took 60 and 70 s, and in the first of those Shaka then showed no new frame
-in the next step, which failed the test. hls.js played on. The cause is unknown, and so is whether the redesign has a part in it. The test is unchanged.
+In 2 of 10 runs of `hls.test.js` with a 6 s GOP, Shaka took 60 s for one second of frames after the viewer's freeze, and then failed the next step. Eleven plain reruns with its debug log passed.
+The logs still showed episodes of 3 s in which the playhead advanced over a full buffer and the picture did not, and one of 18 players under three rounds of faults never recovered.
+
+Parts were numbered across segments, so the hint at the end of an open segment could turn out to be the next segment's first part. That is usual, because a GOP is a whole number of parts.
+Shaka assigns a hinted part to the open segment, and loads it again when the next segment lists it. If the decoder has already read the keyframe, as after a stall, Chromium treats the second
+append as an overlap and continues at the next keyframe. The decoder is then ahead, reads that keyframe as soon as it is first appended, and the fault repeats at every GOP.
+
+Wrong guesses: two discontinuity tags in a row (no playlist had them), and a live edge that runs ahead of the lost time (Shaka clamps it).
+
+| Option | Outcome |
+|---|---|
+| Close a segment as soon as the next frame is known to be a keyframe | Not built. It leaves the cuts by duration and size, and the playlists that withhold a segment's end for hls.js. |
+| No hint at a segment's end | Not built. The specification demands a hint. |
+| A part's URL names its segment, and a hint that its segment never fulfills gets an empty `free` box. **Chosen.** | Parts loaded twice in 100 s: 4 to 10 for each player before, and 0 after. Freezes of the viewer that left the picture standing for over 1 s: 6 of 30 before, and 0 of 18 after. |
+
+A playlist is also held between the last part of a period and the first of the next, about 0.2 s, because its hint would lack the discontinuity and the new initialization segment.
+The packager's test client now checks that each hinted part appears in the segment and the period in which it was hinted.
+
+## hls.js stopped in an outage
+
+One run ended with a fatal `audioTrackLoadTimeOut` during 8 s without a feed. It was not reproduced, so the cause is from reading hls.js. Its blocking reload times out after 0.8 target durations, and is repeated
+without directives. The third timeout of any track is fatal unless a video playlist has arrived in between. The rule for Chromium's own player held that repetition for 1.5 target durations, while the audio's
+could pass and time out again. The rule now covers only reloads within 0.75 target durations.

@@ -217,7 +217,9 @@ impl Packager {
                     (Some(position), _) => !rendition.has_reached(position)?,
                     (None, _) => false,
                 };
-                let is_ready = self.main_track.is_published() && rendition.is_playable();
+                let is_ready = self.main_track.is_published()
+                    && rendition.is_playable()
+                    && (self.is_finished || !rendition.is_between_periods());
                 Some(match is_awaited || !is_ready {
                     true => Response::Pending,
                     false => self.create_media_playlist(index, rendition, withheld_segment),
@@ -225,10 +227,10 @@ impl Packager {
             }
             TrackFile::InitSegment(number) => rendition.read_init_segment(number),
             TrackFile::Segment(number) => rendition.read_segment(number),
-            TrackFile::Part(number) if number == rendition.get_next_part_number() => {
-                Some(Response::Pending)
-            }
-            TrackFile::Part(number) => rendition.read_part(number),
+            TrackFile::Part {
+                sequence_number,
+                index,
+            } => rendition.read_part(sequence_number, index),
         };
         response.ok_or(RequestError::NotFound)
     }

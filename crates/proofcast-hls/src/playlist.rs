@@ -182,13 +182,13 @@ impl Display for MediaPlaylist<'_> {
         if self.is_finished {
             return writeln!(output, "#EXT-X-ENDLIST");
         }
-        let last_part = self.withheld_segment.and_then(|last| last.parts.last());
-        let number = last_part.map_or(self.rendition.get_next_part_number(), |part| {
-            part.number + 1
-        });
+        let (number, index) = match self.withheld_segment {
+            Some(segment) => (segment.sequence_number, segment.parts.len()),
+            None => self.rendition.get_next_part_position(),
+        };
         writeln!(
             output,
-            "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part{number}.m4s\""
+            "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part{number}_{index}.m4s\""
         )?;
         for ListedTrack {
             index, rendition, ..
@@ -240,11 +240,11 @@ impl MediaPlaylist<'_> {
         let has_parts = !self.is_finished
             && segment.sequence_number + PARTED_SEGMENT_COUNT
                 >= self.rendition.get_incomplete_sequence_number();
-        for part in segment.parts.iter().filter(|_| has_parts) {
-            let (duration, number) = (Seconds(part.duration), part.number);
+        for (index, part) in segment.parts.iter().enumerate().filter(|_| has_parts) {
+            let (duration, number) = (Seconds(part.duration), segment.sequence_number);
             write!(
                 output,
-                "#EXT-X-PART:DURATION={duration},URI=\"part{number}.m4s\""
+                "#EXT-X-PART:DURATION={duration},URI=\"part{number}_{index}.m4s\""
             )?;
             match (part.is_independent, segment.is_gap) {
                 (true, _) => writeln!(output, ",INDEPENDENT=YES")?,

@@ -20,6 +20,9 @@ const MAX_AUDIO_SIZE: usize = 2 * 1024 * 1024;
 /// Bounds a stream whose format changes at every frame.
 const MAX_SEGMENT_COUNT: usize = 256;
 
+/// An MP4 `free` box, which answers the hint at a part whose segment has ended before it.
+const EMPTY_PART: &[u8] = b"\0\0\0\x08free";
+
 /// An upper bound on the boxes and the bookkeeping of one sample.
 const SAMPLE_OVERHEAD: usize = 256;
 
@@ -36,8 +39,11 @@ pub(crate) struct Rendition {
     /// The samples of the part in progress.
     samples: Vec<Sample>,
     next_sequence_number: u64,
-    next_part_number: u64,
+    /// Of the last part's MP4 fragment.
+    fragment_number: u32,
     end_time: Ticks,
+    /// Of the frame that follows the appended ones.
+    next_period_number: u64,
 }
 
 #[derive(Debug)]
@@ -58,7 +64,6 @@ pub(crate) struct Segment {
 
 #[derive(Debug)]
 pub(crate) struct Part {
-    pub(crate) number: u64,
     pub(crate) duration: Ticks,
     pub(crate) is_independent: bool,
     fragment: Bytes,
@@ -94,7 +99,21 @@ impl Rendition {
         self.end_time = sample.get_end_dts();
         self.samples.push(sample);
         // The next frame is likely to be as long as this one.
-        self.publish_part_unless_it_fits(duration);
+        if self.next_period_number <= period_number {
+            self.publish_part_unless_it_fits(duration);
+        }
+    }
+
+    /// Call it before the frame that precedes one of `period_number` is appended.
+    pub(crate) fn announce_period(&mut self, period_number: u64) {
+        self.next_period_number = period_number;
+    }
+
+    /// Returns whether a period has ended, and the next has no part yet. A playlist would then hint at
+    /// that part without its discontinuity and its initialization segment.
+    pub(crate) fn is_between_periods(&self) -> bool {
+        (self.list_segments().next_back())
+            .is_some_and(|last| last.period_number < self.next_period_number)
     }
 
     /// Completes the open segment.
@@ -103,7 +122,7 @@ impl Rendition {
         self.has_open_segment = false;
     }
 
-    /// Frees all media. The numbers of segments and parts continue.
+    /// Frees all media. The numbers of segments continue.
     pub(crate) fn clear(&mut self) {
         (self.segments, self.samples, self.has_open_segment) = Default::default();
     }
@@ -112,8 +131,12 @@ impl Rendition {
         self.end_time
     }
 
-    pub(crate) fn get_next_part_number(&self) -> u64 {
-        self.next_part_number
+    /// Returns the sequence number and the index of the next part, unless its segment ends first.
+    pub(crate) fn get_next_part_position(&self) -> (u64, usize) {
+        let part_count = self
+            .get_open_segment()
+            .map_or(0, |segment| segment.parts.len());
+        (self.get_incomplete_sequence_number(), part_count)
     }
 
     pub(crate) fn get_open_segment(&self) -> Option<&Segment> {
@@ -211,12 +234,18 @@ impl Rendition {
         segment.create_response(fragments.collect())
     }
 
-    pub(crate) fn read_part(&self, number: u64) -> Option<Response> {
-        self.segments.iter().rev().find_map(|segment| {
-            let part = segment.parts.iter().find(|part| part.number == number)?;
-            part.load_count.fetch_add(1, Ordering::Relaxed);
-            segment.create_response(vec![part.fragment.clone()])
-        })
+    pub(crate) fn read_part(&self, sequence_number: u64, index: usize) -> Option<Response> {
+        if (sequence_number, index) == self.get_next_part_position() {
+            return Some(Response::Pending);
+        }
+        let mut segments = self.segments.iter();
+        let segment = segments.rfind(|segment| segment.sequence_number == sequence_number)?;
+        if index == segment.parts.len() {
+            return segment.create_response(vec![Bytes::from_static(EMPTY_PART)]);
+        }
+        let part = segment.parts.get(index)?;
+        part.load_count.fetch_add(1, Ordering::Relaxed);
+        segment.create_response(vec![part.fragment.clone()])
     }
 
     fn begin_segment(&mut self, sample: &Sample, config: Arc<TrackConfig>, period_number: u64) {
@@ -267,18 +296,18 @@ impl Rendition {
             true => 0,
             false => self.targets.part_duration * 86 / 100,
         };
-        let fragment_number = (self.next_part_number + 1) as u32;
+        self.fragment_number = self.fragment_number.wrapping_add(1);
         segment.parts.push(Part {
-            number: self.next_part_number,
             duration: (self.end_time - first.dts).clamp(min_duration, self.targets.part_duration),
             is_independent: first.is_sync && !segment.is_gap,
             fragment: match segment.is_gap {
                 true => Bytes::new(),
-                false => write_fragment(&segment.config, fragment_number, &self.samples).into(),
+                false => {
+                    write_fragment(&segment.config, self.fragment_number, &self.samples).into()
+                }
             },
             load_count: AtomicU64::default(),
         });
-        self.next_part_number += 1;
         self.samples.clear();
     }
 }

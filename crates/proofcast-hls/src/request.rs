@@ -24,9 +24,9 @@ pub(crate) enum TrackFile {
     InitSegment(u64),
     /// `segmentNUMBER.m4s`
     Segment(u64),
-    /// `partNUMBER.m4s`. Parts are numbered across segments, because the next part is announced
-    /// before its segment is known.
-    Part(u64),
+    /// `partSEGMENT_INDEX.m4s`. A hint names its segment, because Shaka assigns it to that one. If the part
+    /// began the next segment, Shaka would append the keyframe twice, and Chromium would skip that GOP.
+    Part { sequence_number: u64, index: usize },
 }
 
 /// The directives `_HLS_msn` and `_HLS_part`.
@@ -76,7 +76,7 @@ impl Request {
         };
         let file = match name {
             "media.m3u8" => TrackFile::Playlist(parse_directives(query)?),
-            _ => (parse_number("part", ".m4s").map(TrackFile::Part))
+            _ => parse_part(name)
                 .or_else(|| parse_number("segment", ".m4s").map(TrackFile::Segment))
                 .or_else(|| parse_number("init", ".mp4").map(TrackFile::InitSegment))
                 .ok_or(RequestError::NotFound)?,
@@ -104,6 +104,17 @@ impl RequestError {
             Self::NoSupportedTrack => 501,
         }
     }
+}
+
+fn parse_part(name: &str) -> Option<TrackFile> {
+    let (sequence_number, index) = name
+        .strip_prefix("part")?
+        .strip_suffix(".m4s")?
+        .split_once('_')?;
+    Some(TrackFile::Part {
+        sequence_number: sequence_number.parse().ok()?,
+        index: index.parse().ok()?,
+    })
 }
 
 fn parse_directives(query: &str) -> Result<Option<PlaylistPosition>, RequestError> {

@@ -58,8 +58,10 @@ impl MainTrack {
         if let Some((held, _)) = &mut self.held_frame {
             held.sample.duration = (frame.sample.dts - held.sample.dts) as u32;
         }
+        let period_number = self.timeline.get_period_number();
+        self.rendition.announce_period(period_number);
         self.flush();
-        self.held_frame = Some((frame, self.timeline.get_period_number()));
+        self.held_frame = Some((frame, period_number));
     }
 
     /// Whether the target durations are final and a playlist can be served.
@@ -166,6 +168,9 @@ impl AudioTrack {
                 held.sample.duration = (frame.sample.dts - held.sample.dts) as u32;
             }
             _ => self.append_gap(main, frame.sample.dts, true),
+        }
+        if let Some(segment) = main.rendition.find_segment(frame.sample.dts) {
+            self.rendition.announce_period(segment.period_number);
         }
         self.flush(main);
         self.held_frame = Some(frame);

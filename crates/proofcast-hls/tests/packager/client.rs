@@ -14,6 +14,8 @@ pub struct Client {
     /// Every complete segment that has been listed, by track index and sequence number.
     segments: BTreeMap<(usize, u64), Segment>,
     targets: Option<(f64, f64)>,
+    /// The sequence and discontinuity numbers under which each part was hinted, by its URL.
+    hints: BTreeMap<String, (u64, u64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -35,6 +37,12 @@ impl Client {
             self.packager.handle_time(START_TIME_MS);
             self.reload_playlists();
         }
+    }
+
+    /// The packager is cleared only after its players have gone, and their hints with them.
+    pub fn clear(&mut self) {
+        self.packager.clear();
+        self.hints.clear();
     }
 
     pub fn finish(&mut self) {
@@ -103,9 +111,24 @@ impl Client {
                     value.clone_into(&mut segment.date);
                 }
                 "#EXTINF" => segment.duration = parse_number(line, ":"),
-                "#EXT-X-PRELOAD-HINT" => assert_eq!(self.fetch(&url), Ok(None)),
+                "#EXT-X-PRELOAD-HINT" => {
+                    assert_eq!(self.fetch(&url), Ok(None));
+                    self.hints
+                        .insert(url, (sequence_number, segment.discontinuity_number));
+                }
                 "#EXT-X-PART" => {
                     assert!(parse_number(line, "DURATION=") <= targets.1, "{text}");
+                    if let Some(numbers) = self
+                        .hints
+                        .remove(&url)
+                        .filter(|_| !line.ends_with("GAP=YES"))
+                    {
+                        assert_eq!(
+                            numbers,
+                            (sequence_number, segment.discontinuity_number),
+                            "{url} was hinted in another segment or period"
+                        );
+                    }
                     parts.push((line, url));
                 }
                 _ if line.starts_with('#') => {}

@@ -215,7 +215,7 @@ fn requests_wait_for_what_they_name() {
     for url in [
         "/hls/2/media.m3u8",
         "/hls/0/segment1.m4s",
-        "/hls/0/part99.m4s",
+        "/hls/0/part1_99.m4s",
         "/hls/x/",
     ] {
         assert_eq!(client.fetch(url), Err(RequestError::NotFound), "{url}");
@@ -249,19 +249,20 @@ fn end_of_a_segment_is_withheld_until_its_last_part_is_loaded() {
                 client.packager.handle_time(0);
             }
         };
-        // Segment 1 has the parts 5 to 9.
+        // Segment 1 has five parts.
         push_until_listed(&mut client, "_HLS_msn=1&_HLS_part=3");
-        client.fetch("/hls/0/part8.m4s").unwrap();
+        client.fetch("/hls/0/part1_3.m4s").unwrap();
         push_until_listed(&mut client, "_HLS_msn=2&_HLS_part=0");
 
         let text = client.fetch_text(&reload_url(4));
-        let expected = "part9.m4s\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part10.m4s";
+        let expected = "part1_4.m4s\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part1_5.m4s";
         assert!(text.contains(expected), "{text}");
+        assert_eq!(client.fetch_text("/hls/0/part1_5.m4s"), "\0\0\0\x08free");
         assert_eq!(client.fetch(&reload_url(5)), Ok(None));
         assert!(client.fetch_text(VIDEO_PLAYLIST).contains("segment1.m4s"));
 
         match loads_last_part {
-            true => drop(client.fetch("/hls/0/part9.m4s").unwrap()),
+            true => drop(client.fetch("/hls/0/part1_4.m4s").unwrap()),
             false => push_until_listed(&mut client, "_HLS_msn=2&_HLS_part=2"),
         }
         assert!(client.fetch_text(&reload_url(5)).contains("segment1.m4s"));
@@ -301,7 +302,8 @@ fn memory_is_bounded_at_any_bit_rate() {
         client.packager.push(&clip);
         client.packager.handle_time(START_TIME_MS);
     }
-    let files = (0..100).filter_map(|n| client.fetch(&format!("/hls/0/part{n}.m4s")).ok()?);
+    let urls = (0..200).map(|n| format!("/hls/0/part{}_{}.m4s", n / 10, n % 10));
+    let files = urls.filter_map(|url| client.fetch(&url).ok()?);
     let size: usize = files.map(|file| file.len()).sum();
     assert!((16 << 20..56 << 20).contains(&size), "{size}");
 }
@@ -310,7 +312,7 @@ fn memory_is_bounded_at_any_bit_rate() {
 fn numbers_continue_after_the_media_is_cleared() {
     let mut client = Client::default();
     client.push(DEMO_CLIP);
-    client.packager.clear();
+    client.clear();
     assert_eq!(client.fetch(VIDEO_PLAYLIST), Ok(None));
     client.push(DEMO_CLIP);
     for track_index in [0, 1] {

@@ -180,12 +180,15 @@ impl Service {
         }
     }
 
-    /// Holds a reload within a target duration of the last until there is a new segment. Chromium's
+    /// Holds a reload within 0.75 target durations of the last until there is a new segment. Chromium's
     /// own player makes one if it has fetched all segments before it starts, and fails without a new one.
+    ///
+    /// In an outage hls.js reloads after a timeout of 0.8 target durations. It stops at the third timeout
+    /// of any track without a video playlist in between, so those reloads must not be held.
     async fn delay_early_reload(&self, request: &PlayerRequest) {
         let target_duration = self.packager.borrow().get_target_duration();
         let blocking_reload = (self.lock_plain_loads().iter())
-            .find(|load| load.request == *request && load.time.elapsed() < target_duration)
+            .find(|load| load.request == *request && load.time.elapsed() < target_duration * 3 / 4)
             .map(|load| load.blocking_reload);
         if let Some(reload) = blocking_reload {
             let _ = timeout(target_duration * 3 / 2, self.wait_for_content(reload)).await;

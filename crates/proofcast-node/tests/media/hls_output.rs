@@ -60,6 +60,17 @@ async fn immediate_reload_waits_for_the_next_segment() {
 }
 
 #[tokio::test]
+async fn reload_after_the_timeout_of_hls_js_does_not_wait() {
+    let hub = MediaHub::new();
+    let address = start_server(&hub, ViewerStatus::default()).await;
+    hub.push([DEMO_CLIP.into()]);
+    fetch_text(address, PLAYLIST_PATH).await;
+    sleep(Duration::from_millis(1_600)).await;
+    let reload = fetch_text(address, PLAYLIST_PATH);
+    timeout(Duration::from_millis(2_500), reload).await.unwrap();
+}
+
+#[tokio::test]
 async fn new_player_with_the_same_user_agent_does_not_wait() {
     let hub = MediaHub::new();
     let address = start_server(&hub, ViewerStatus::default()).await;
