@@ -7,7 +7,7 @@ export interface ViewerOptions {
   ticket?: string;
   /** Caps the upload, in kilobits per second. With 0 the viewer only receives from its neighbors. */
   maxUploadKbps?: number;
-  /** The name of the highest rendition to play. The default is the highest of all. */
+  /** The name of the highest rendition to play. Below it, the viewer chooses by its connection. */
   maxRendition?: string;
   /** With `false` the viewer uploads nothing and shows its address to no other viewer. The default is `true`, except on a metered connection. */
   usePeers?: boolean;
@@ -51,7 +51,9 @@ export interface ViewerStatus {
   epoch: number | null;
   rendition: string | null;
   /** Why `rendition` is not the last of `renditions`. */
-  rendition_reason: "limit" | "unknown_limit" | "feed_stopped" | "switch_pending" | null;
+  rendition_reason: "limit" | "unknown_limit" | "feed_stopped" | "switch_pending" | "downlink" | "delivery" | null;
+  /** The current limit. */
+  max_rendition: string | null;
   renditions: { name: string; bitrate_kbps: number }[];
   reachable_peer_count: number;
   error_free_second_count: number;
@@ -91,6 +93,8 @@ export interface Viewer extends EventTarget {
   readonly status: ViewerStatus;
   /** Replaces the ticket for every later join, and joins again if the last ticket was refused. */
   setTicket(ticket: string): void;
+  /** Changes the option `maxRendition` from the next keyframe on. `null` removes the limit. */
+  setMaxRendition(name: string | null): void;
   /** Leaves the broadcast and closes every connection. A player also releases its video element. */
   destroy(): void;
 }

@@ -20,6 +20,7 @@ export type PageMessage =
   /** A worker that has left can be started again, without the module. */
   | { kind: "start"; module?: WebAssembly.Module; options: ViewerOptions }
   | { kind: "ticket"; ticket: string }
+  | { kind: "max-rendition"; name: string | undefined }
   | { kind: "channel"; channelId: number; channel: RTCDataChannel | MessagePort }
   | { kind: "signalling"; channelId: number; text: string }
   /** Replaces the output. With `null` the worker sends no packets. */

@@ -2,6 +2,7 @@
 
 import { AudioMenu } from "../../crates/proofcast-node/assets/player/audio-menu.js";
 import { Overlay } from "../../crates/proofcast-node/assets/player/overlay.js";
+import { RenditionMenu } from "../../crates/proofcast-node/assets/player/rendition-menu.js";
 import { StatusPanel } from "../../crates/proofcast-node/assets/player/status.js";
 import { createTimeoutSignal } from "../../crates/proofcast-node/assets/player/timeout.js";
 import type { AudioPreference, Playback, Player, ViewerStatus } from "../package/proofcast.js";
@@ -18,6 +19,11 @@ const checkbox = document.getElementById("use-peers") as HTMLInputElement;
 const overlay = new Overlay(video, { returnToLive: () => player?.returnToLive() }, "Try another browser.");
 const statusPanel = new StatusPanel({ direct: GATEWAY_LABEL, tls: GATEWAY_LABEL });
 const audioMenu = new AudioMenu((preference: AudioPreference) => player?.selectAudio((audio = preference)));
+const renditionMenu = new RenditionMenu((name: string | null) => {
+  maxRendition = name ?? undefined;
+  player?.setMaxRendition(name);
+});
+let maxRendition: string | undefined;
 let audio: AudioPreference = {};
 let autoplay = true;
 let player: Player | undefined;
@@ -41,6 +47,7 @@ async function fetchLink(): Promise<string> {
 function showStatus(status: ViewerStatus): void {
   overlay.problem = status.problem;
   statusPanel.showStatus(status);
+  renditionMenu.showStatus(status);
 }
 
 function showPlayback(playback: Playback): void {
@@ -53,10 +60,10 @@ async function startPlayer(): Promise<void> {
   if (player) autoplay = !player.isPaused;
   player?.destroy();
   player = undefined;
-  const options = { link: link ?? (await fetchLink()), ticket, usePeers, autoplay, audio };
+  const options = { link: link ?? (await fetchLink()), ticket, usePeers, autoplay, audio, maxRendition };
   player = await attach(video, options);
   link = options.link;
-  if (options.usePeers !== usePeers || options.ticket !== ticket) return startPlayer();
+  if (options.usePeers !== usePeers || options.ticket !== ticket || options.maxRendition !== maxRendition) return startPlayer();
   checkbox.checked = player.usesPeers;
   showStatus(player.status);
   player.addEventListener("status", ({ detail }) => showStatus(detail));

@@ -1,5 +1,6 @@
 // The page's side of one viewer: its worker, its WebRTC connections and its status.
 
+import { checkRenditionName } from "../generated/client.js";
 import type { Viewer, ViewerOptions, ViewerStatus } from "../package/proofcast.js";
 import { exposeChannel } from "./channel.js";
 import type { MediaMessage, Output, PageMessage, WorkerMessage } from "./messages.js";
@@ -73,6 +74,12 @@ export abstract class BrowserViewer extends EventTarget implements Viewer {
   setTicket(ticket: string): void {
     checkTicket(ticket);
     this.#postToWorker({ kind: "ticket", ticket: ticket.trim() });
+  }
+
+  setMaxRendition(name: string | null): void {
+    if (typeof (name ?? "") !== "string") throw new TypeError("maxRendition must be a string or null");
+    if (typeof name === "string") checkRenditionName(name);
+    this.#postToWorker({ kind: "max-rendition", name: name ?? undefined });
   }
 
   destroy(): void {

@@ -72,6 +72,9 @@ function handleMessage(message: PageMessage): void {
       // The same ticket may have become valid, or its account may have been pardoned.
       if (host?.client.needsAnotherTicket()) replaceViewer();
       return;
+    case "max-rendition":
+      options.maxRendition = message.name;
+      return host?.client.setMaxRendition(message.name);
     case "channel":
       return host?.attachChannel(message.channelId, message.channel);
     case "signalling":

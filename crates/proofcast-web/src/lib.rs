@@ -131,6 +131,12 @@ impl Client {
         self.viewer.set_ticket(ticket);
     }
 
+    #[wasm_bindgen(js_name = setMaxRendition)]
+    pub fn set_max_rendition(&mut self, name: Option<String>) -> Result<(), JsError> {
+        self.viewer.set_max_rendition(parse_rendition(name)?);
+        Ok(())
+    }
+
     /// Returns the argument of [`Self::import_revocations`] for the client that replaces this one.
     #[wasm_bindgen(js_name = exportRevocations)]
     pub fn export_revocations(&self) -> Vec<u8> {
@@ -427,6 +433,12 @@ impl Client {
             _ => {}
         }
     }
+}
+
+/// Lets the page refuse a name before it reaches the worker.
+#[wasm_bindgen(js_name = checkRenditionName)]
+pub fn check_rendition_name(name: String) -> Result<(), JsError> {
+    parse_rendition(Some(name)).map(drop)
 }
 
 fn parse_rendition(name: Option<String>) -> Result<Option<proofcast_proto::StreamName>, JsError> {

@@ -108,6 +108,7 @@ async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
     let endpoint = HttpEndpoint {
         listener,
         allowed_origins: arguments.allowed_origins,
+        controller: Some(playback.create_controller()),
     };
     let http_server = tokio::spawn(serve_viewer_http(endpoint, playback.media(), move || {
         status.borrow().clone()

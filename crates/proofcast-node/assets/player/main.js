@@ -3,6 +3,7 @@
 import { AudioMenu } from "./audio-menu.js";
 import { Overlay } from "./overlay.js";
 import { LivePlayer } from "./player.js";
+import { RenditionMenu } from "./rendition-menu.js";
 import { StatusPanel } from "./status.js";
 import { createTimeoutSignal } from "./timeout.js";
 
@@ -17,6 +18,7 @@ const player = new LivePlayer(video, openStream);
 const overlay = new Overlay(video, player, `Open ${streamUrl} in VLC or mpv.`);
 const statusPanel = new StatusPanel();
 const audioMenu = new AudioMenu((preference) => player.selectAudio(preference));
+const renditionMenu = new RenditionMenu(setMaxRendition);
 let statusTimeMs = performance.now();
 
 async function fetchResponse(url, signal) {
@@ -43,11 +45,17 @@ async function updateStatus() {
     player.setMatchEnded(status.state === "ended");
     overlay.problem = status.problem;
     statusPanel.showStatus(status);
+    renditionMenu.showStatus(status);
   } catch {
     const hasStopped = performance.now() - statusTimeMs > OFFLINE_THRESHOLD_MS;
     overlay.problem = hasStopped ? "the viewer has stopped. This page continues when you start it again" : null;
     if (!player.hasMatchEnded) statusPanel.showOffline();
   }
+}
+
+/** The status panel reports a viewer that does not answer. */
+function setMaxRendition(name) {
+  fetch("api/max-rendition", { method: "PUT", body: name ?? "", signal: createTimeoutSignal(REQUEST_TIMEOUT_MS) }).catch(() => {});
 }
 
 async function pollStatus() {

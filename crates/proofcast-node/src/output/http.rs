@@ -10,7 +10,7 @@ use axum::extract::{RawQuery, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, put};
 use proofcast_viewer::ViewerStatus;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -19,6 +19,7 @@ use super::hls::create_hls_service;
 use super::page::{create_file_router, create_record_response};
 use super::{MediaHub, MediaReader, WebOrigin};
 use crate::http_server::serve_http_until;
+use crate::viewer::PlaybackController;
 
 /// Enough for a household. It leaves connections free for the page and the status.
 const MAX_PLAYER_COUNT: usize = 32;
@@ -36,6 +37,8 @@ pub struct HttpEndpoint {
     pub listener: TcpListener,
     /// The pages that may read HLS, besides those that are served from a loopback address.
     pub allowed_origins: Vec<WebOrigin>,
+    /// Lets the player page limit the rendition.
+    pub controller: Option<PlaybackController>,
 }
 
 impl From<TcpListener> for HttpEndpoint {
@@ -43,6 +46,7 @@ impl From<TcpListener> for HttpEndpoint {
         Self {
             listener,
             allowed_origins: Vec::new(),
+            controller: None,
         }
     }
 }
@@ -62,6 +66,7 @@ where
     let HttpEndpoint {
         listener,
         allowed_origins,
+        controller,
     } = endpoint.into();
     let players = Arc::new(Players {
         reader: hub.subscribe(),
@@ -72,6 +77,10 @@ where
         .merge(hls_router)
         .route("/stream.ts", get(serve_stream).with_state(players.clone()))
         .route("/player.records", get(serve_records).with_state(players))
+        .route(
+            "/api/max-rendition",
+            put(set_max_rendition).with_state(controller),
+        )
         .route(
             "/api/status",
             get(move || std::future::ready(Json(get_status()))),
@@ -128,6 +137,24 @@ async fn serve_records(
 ) -> impl IntoResponse {
     (players.add_player())
         .map(|(reader, permit)| create_record_response(reader, permit, query.as_deref()))
+}
+
+/// The body is the name of a rendition, or empty for no limit. A page of another origin cannot send a PUT,
+/// because no preflight is answered.
+async fn set_max_rendition(
+    State(controller): State<Option<PlaybackController>>,
+    body: String,
+) -> Result<StatusCode, (StatusCode, String)> {
+    let controller = controller.ok_or((StatusCode::NOT_FOUND, String::new()))?;
+    let name = Some(body.trim()).filter(|name| !name.is_empty());
+    let name = (name.map(str::parse).transpose()).map_err(|error| {
+        (
+            StatusCode::BAD_REQUEST,
+            format!("the body is not a rendition's name: {error}\n"),
+        )
+    })?;
+    controller.set_max_rendition(name);
+    Ok(StatusCode::NO_CONTENT)
 }
 
 async fn add_common_headers(mut response: Response) -> Response {

@@ -44,6 +44,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     include_module!("/player.js"),
     include_module!("/records.js"),
     include_module!("/recovery.js"),
+    include_module!("/rendition-menu.js"),
     include_module!("/session.js"),
     include_module!("/status.js"),
     include_module!("/timeout.js"),

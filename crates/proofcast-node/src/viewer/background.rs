@@ -14,7 +14,7 @@ use super::{
     Playback, PlaybackController, TicketRenewer, TicketSizeError, ViewerConfig, ViewerError,
     ViewerState, ViewerStatus,
 };
-use crate::output::{HLS_PATH, serve_viewer_http};
+use crate::output::{HLS_PATH, HttpEndpoint, serve_viewer_http};
 
 /// A running viewer that serves its stream on a free loopback port. It needs no async runtime.
 ///
@@ -104,7 +104,11 @@ fn create_runtime() -> io::Result<(Runtime, TcpListener, SocketAddr)> {
 async fn run_viewer(playback: Playback, listener: TcpListener, stop: oneshot::Receiver<()>) {
     let status = playback.subscribe_status();
     let get_status = move || status.borrow().clone();
-    let http_server = tokio::spawn(serve_viewer_http(listener, playback.media(), get_status));
+    let endpoint = HttpEndpoint {
+        controller: Some(playback.create_controller()),
+        ..listener.into()
+    };
+    let http_server = tokio::spawn(serve_viewer_http(endpoint, playback.media(), get_status));
     let stop = stop.map(drop).shared();
     // The status holds the reason for a refusal.
     let _ = playback.run(stop.clone()).await;
