@@ -90,7 +90,10 @@ export class ViewerHost {
     };
     void fetchBody()
       .catch(() => undefined)
-      .then((body) => this.client.handleFetch(requestId, body));
+      .then((body) => {
+        this.client.handleFetch(requestId, body);
+        this.#advanceProtocol();
+      });
   }
 
   playPackets(bytes: Uint8Array, boundary: number): void {
