@@ -56,6 +56,47 @@ describe("the dashboard", () => {
     assert.doesNotMatch(await page.textContent("#alerts"), /feed of 192/);
   });
 
+  test("with 40 groups, lists the faulty ones first, merges their alerts, and charges a lost group its outage", async () => {
+    const status = await broadcast.getSplitterStatus(0);
+    const [{ state }] = status.group.splitters;
+    // Each poll adds 100 viewer-seconds to every group. In east-7, 10 of them are errored seconds of the lost group.
+    const createGroup = (name, pollCount) => {
+      const [seconds, erroredSeconds] = [100 * pollCount, name === "east-7" ? 10 * pollCount : 0];
+      const zeros = { peer_byte_count: 0, cache_byte_count: 0, sent_byte_count: 0, due_byte_count: 0 };
+      const figures = { ...zeros, viewer_count: 100, viewer_second_count: seconds, errored_second_count: erroredSeconds, sent_byte_count: seconds, due_byte_count: 4 * seconds };
+      return {
+        ...status.group,
+        name,
+        viewer_count: 100,
+        splitters: [{ address: `${name}:7000`, state }],
+        counters: { ...status.group.counters, viewer_millisecond_count: 1000 * seconds, errored_viewer_second_count: erroredSeconds },
+        breakdown: {
+          renditions: { high: figures },
+          regions: { east: figures },
+          former_groups: { west: { ...zeros, viewer_second_count: 2 * erroredSeconds, errored_second_count: erroredSeconds } },
+        },
+      };
+    };
+    const stale_groups = [{ record_age_ms: 9000, last_status: createGroup("west", 0) }];
+    const renditions = ["low", "high"].map((name) => ({ name, bitrate_kbps: 1000 }));
+    let pollCount = 0;
+    await page.route("**/api/status", (route) => {
+      pollCount++;
+      const other_groups = Array.from({ length: 38 }, (_, index) => createGroup(`east-${index + 1}`, pollCount));
+      return route.fulfill({ json: { ...status, other_groups, stale_groups, renditions } });
+    });
+    await openDashboard();
+    await waitForText(page, "#groups tr:first-child", /^west.*down.*50\.00%/);
+    assert.match(await page.textContent("#groups tr:nth-child(8)"), /^east-7.*serving.*100\.00%/);
+    assert.equal(await page.textContent("#group-states"), "1 down39 serving");
+    assert.match(await page.textContent("#renditions tr:first-child"), /^high.*3,80099\.73%.*75\.0%$/);
+    assert.match(await page.textContent("#regions"), /^east3,80099\.73%.*75\.0%$/);
+    assert.deepEqual(await page.locator("#alerts li").allTextContents(), [
+      "Group west: no splitter has reported for 9 s.",
+      "Groups east-1, east-2, east-3, east-4, east-5, east-6 and 32 more: no standby is ready to take over.",
+    ]);
+  });
+
   test("shows an outage of the store", async () => {
     const status = await broadcast.getSplitterStatus(0);
     let changes = {};

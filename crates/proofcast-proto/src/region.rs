@@ -17,6 +17,12 @@ pub struct RegionName(ArrayString<MAX_NAME_LENGTH>);
 #[error("a region name has 1 to {MAX_NAME_LENGTH} characters of A-Z, a-z, 0-9, '-', '_' and '.'")]
 pub struct InvalidRegionName;
 
+impl RegionName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
 impl FromStr for RegionName {
     type Err = InvalidRegionName;
 

@@ -129,6 +129,37 @@ fn lost_group_moves_within_its_region_and_a_lost_region_keeps_its_own_teams() {
 }
 
 #[test]
+fn figures_of_a_hosted_team_count_in_its_own_region_and_reach_the_core() {
+    let mut network = start_site(&["east1", "west1"], 40, 4);
+    network.add_viewers(20);
+    network.run_for(6_000);
+    network.stopped_indices.insert(3);
+    network.run_for(8_000);
+    let host = &network.splitters[0].get_status(network.now).other_groups[0];
+    let (counters, breakdown) = (&host.counters, host.breakdown.as_ref().unwrap());
+    let [east, west] = ["east", "west"].map(|name| breakdown.regions[name]);
+    assert_eq!((east.viewer_count, west.viewer_count), (10, 10));
+    assert!(
+        (40..east.viewer_second_count).contains(&west.viewer_second_count),
+        "{breakdown:?}"
+    );
+    assert!(
+        (1..west.due_byte_count / 2).contains(&west.sent_byte_count),
+        "{west:?}"
+    );
+    assert!(breakdown.former_groups["west1"].viewer_second_count > 0);
+    let sum = east.combine_counts(west, u64::saturating_add);
+    assert_eq!(sum, breakdown.renditions["main"]);
+    assert_eq!(
+        (sum.viewer_second_count * 1_000, sum.due_byte_count),
+        (
+            counters.viewer_millisecond_count,
+            counters.due_media_byte_count
+        )
+    );
+}
+
+#[test]
 fn teams_of_a_lost_site_with_many_groups_move_whole() {
     let names =
         ["1", "2", "3", "4", "5", "6", "7", "8"].map(|number| &*format!("west{number}").leak());

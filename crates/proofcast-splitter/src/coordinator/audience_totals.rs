@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofcast_proto::wire::{GroupTag, MediaPath};
-use proofcast_proto::{RenditionIndex, Time};
+use proofcast_proto::{RegionName, RenditionIndex, Time};
 
 use super::Coordinator;
 use super::served_stream::ServedStream;
@@ -11,6 +11,9 @@ use crate::admission::Admission;
 use crate::audience_figures::{AudienceFigures, Breakdown, Deliveries, compute_group_tag};
 use crate::message::ShardStatus;
 use crate::status::SplitterCounters;
+
+/// Stands for the viewers outside every region. No region can have this name.
+const NO_REGION: &str = "(none)";
 
 #[derive(Clone, Default)]
 pub struct AudienceTotals {
@@ -59,14 +62,23 @@ impl Coordinator {
             served,
         };
         let members = admission.members();
-        let viewer_count = self.create_view(now).count_audience()
-            * members.count_rendition_members(rendition)
-            / members.member_count().max(1);
-        let figures = AudienceFigures {
-            due_byte_count: byte_count as u64 * viewer_count as u64,
-            ..AudienceFigures::default()
-        };
-        self.audience_totals.add_figures(names, rendition, figures);
+        let audience_count = self.create_view(now).count_audience();
+        let mut member_counts = BTreeMap::<_, usize>::new();
+        for team in members
+            .teams()
+            .iter()
+            .filter(|team| team.rendition() == rendition)
+        {
+            *member_counts.entry(team.pool()).or_default() += team.member_count();
+        }
+        for (pool, member_count) in member_counts {
+            let figures = AudienceFigures {
+                due_byte_count: byte_count as u64 * member_count as u64 * audience_count as u64
+                    / members.member_count().max(1) as u64,
+                ..AudienceFigures::default()
+            };
+            (self.audience_totals).add_figures(names, rendition, pool.region, figures);
+        }
     }
 }
 
@@ -75,7 +87,12 @@ impl AudienceTotals {
     pub fn add_deliveries(&mut self, names: AudienceNames, deliveries: &Deliveries) {
         let mut group_names = None;
         for (key, &figures) in deliveries {
-            self.add_figures(names, key.rendition, figures);
+            let team =
+                (key.team_index).and_then(|index| names.admission.members().teams().get(index));
+            let region = team.map_or(names.admission.directory().own_region(), |team| {
+                team.pool().region
+            });
+            self.add_figures(names, key.rendition, region, figures);
             self.seconds_by_path[key.path as usize] += figures.viewer_second_count;
             if let Some(tag) = key.former_group
                 && let Some(name) =
@@ -110,8 +127,12 @@ impl AudienceTotals {
                 viewer_count: team.member_count() as u64,
                 ..AudienceFigures::default()
             };
-            self.add_figures(names, team.rendition(), figures);
+            self.add_figures(names, team.rendition(), team.pool().region, figures);
         }
+        let has_regions = !names.admission.directory().list_group_regions().is_empty();
+        (self.breakdown.regions).retain(|name, figures| {
+            name != NO_REGION || (has_regions && *figures != AudienceFigures::default())
+        });
         self.breakdown
     }
 
@@ -119,9 +140,12 @@ impl AudienceTotals {
         &mut self,
         names: AudienceNames,
         rendition: RenditionIndex,
+        region: Option<RegionName>,
         figures: AudienceFigures,
     ) {
         self.sum += figures;
+        let region_name = region.as_ref().map_or(NO_REGION, RegionName::as_str);
+        *get_entry(&mut self.breakdown.regions, region_name) += figures;
         if let Some(name) = names.find_rendition(rendition) {
             *get_entry(&mut self.breakdown.renditions, name) += figures;
         }

@@ -26,6 +26,8 @@ function createPartSections(label, parts, timelineField) {
   };
 }
 
+// The edges' figures of the current interval are still on their way.
+if (!report.has_ended && report.timeline.length > 1) report.timeline.pop();
 const failovers = report.timeline.filter(entry => entry.failover_count > 0);
 const [unit, unitSeconds] = report.end_unix_s - report.start_unix_s > 300 ? ["min", 60] : ["s", 1];
 const axis = {

@@ -2,6 +2,8 @@
 
 import { computeSum, recordSample, samples } from "./figures.js";
 import {
+  MIN_ERROR_FREE_RATIO,
+  compareNames,
   compareStates,
   countReadyStandbys,
   formatRate,
@@ -10,6 +12,7 @@ import {
   getReadinessState,
   getRenditionState,
   getStaleGroupState,
+  hasStoreOutage,
   isCoreGroup,
   listAlerts,
   listLiveGroups,
@@ -21,8 +24,6 @@ const REPORT_POLL_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 8000;
 // A status that takes longer is overdue: a standby may have taken over by then.
 const STALE_TIMEOUT_MS = 1500;
-// The threshold of the alert rule ProofcastPlaybackErrors.
-const MIN_ERROR_FREE_RATIO = 0.99;
 const BAN_PAGE_SIZE = 8;
 
 // The `before` parameter of each page that the operator has opened beyond the newest.
@@ -38,7 +39,6 @@ const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatPercent = (ratio, digitCount) =>
   Number.isFinite(ratio) ? `${(100 * ratio).toFixed(digitCount)}%` : "–";
-const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -134,9 +134,15 @@ function renderAlerts(alerts) {
 /** Lists the groups and the splitters with the most severe states first. */
 function renderGroups(status, sample) {
   const groups = [
-    ...listLiveGroups(status).map((group) => ({ ...group, state: getGroupState(group) })),
+    ...listLiveGroups(status).map((group) => ({ ...group, state: getGroupState(group, sample.groups.get(group.name)?.errorFreeRatio) })),
     ...status.stale_groups.map((stale) => ({ ...stale.last_status, state: getStaleGroupState(status, stale), isStale: true })),
-  ].map((group) => ({ ...group, recent: sample.groups.get(group.name), whole: latestReport?.groups[group.name] }));
+  ].map((group) => ({
+    ...group,
+    region: status.group_regions[group.name],
+    recent: sample.groups.get(group.name),
+    matchRatio: findMatchRatio(status, "groups", group.name),
+    matchFigures: latestReport?.groups[group.name],
+  }));
   groups.sort((left, right) => compareStates(left.state, right.state) || compareNames(left.name, right.name));
   const getKind = (name, index) => {
     if (!isCoreGroup(status, { name })) return "edge";
@@ -173,7 +179,7 @@ function renderParts(status, sample) {
     viewerCount: sample[field].get(name)?.viewerCount ?? 0,
     share: (sample[field].get(name)?.viewerCount ?? 0) / sample.viewerCount,
     recent: sample[field].get(name),
-    whole: latestReport?.[field][name],
+    matchRatio: findMatchRatio(status, field, name),
   });
   const renditions = status.renditions.map((rendition) => ({ ...rendition, ...describePart("renditions", rendition.name) }));
   const regionNames = [...new Set([...sample.regions.keys(), ...Object.keys(latestReport?.regions ?? {})])].sort(compareNames);
@@ -185,16 +191,21 @@ function renderParts(status, sample) {
   renderList("regions", regionNames.map((name) => describePart("regions", name)), (region) => createPartRow(region));
 }
 
+/** The report stands still in an outage of the store, and would hide the errors since. */
+function findMatchRatio(status, field, name) {
+  return hasStoreOutage(status) ? null : latestReport?.[field][name]?.error_free_second_ratio;
+}
+
 function createPartRow(part, ...cells) {
   const meter = createElement("meter", { value: part.share || 0, title: `${formatPercent(part.share, 0)} of the audience` });
   return createRow([part.name, ...cells, meter, part.viewerCount, ...createRatioCells(part)]);
 }
 
-/** `recent` has the ratios of the window, and `whole` those of the match's report. */
-function createRatioCells({ recent, whole }) {
+/** `recent` has the ratios of the window, and `matchRatio` is the error-free ratio in the match's report. */
+function createRatioCells({ recent, matchRatio }) {
   const createErrorFreeCell = (ratio) =>
-    createElement("span", { className: (ratio ?? 1) < MIN_ERROR_FREE_RATIO ? "warning" : "" }, formatPercent(ratio, 2));
-  return [createErrorFreeCell(recent?.errorFreeRatio), createErrorFreeCell(whole?.error_free_second_ratio), formatPercent(recent?.offloadRatio, 1)];
+    createElement("span", { className: (ratio ?? 1) < MIN_ERROR_FREE_RATIO ? "warning" : "" }, formatPercent(Math.floor((ratio ?? NaN) * 1e4) / 1e4, 2));
+  return [createErrorFreeCell(recent?.errorFreeRatio), createErrorFreeCell(matchRatio), formatPercent(recent?.offloadRatio, 1)];
 }
 
 function createSplitterRow({ address, groupName, kind, role = "–", feed: [className, feedText] = ["", "–"], readiness, key, version = "–" }) {
@@ -221,11 +232,12 @@ function createGroupRow(group) {
   ];
   return createRow([
     group.name,
+    group.region ?? "–",
     createBadge(group.state),
     ...(group.isStale ? figures.fill("–") : figures),
     ...createRatioCells(group),
-    formatMatchCount(group.whole?.expulsion_count),
-    formatMatchCount(group.whole?.failover_count),
+    formatMatchCount(group.matchFigures?.expulsion_count),
+    formatMatchCount(group.matchFigures?.failover_count),
   ]);
 }
 
@@ -303,7 +315,7 @@ async function refreshBans() {
     getElement("newer").disabled = banCursors.length === 0;
     getElement("older").disabled = nextBanCursor === null;
   } catch (error) {
-    getElement("ban-range").textContent = error.message;
+    getElement("ban-range").textContent = error.name === "TimeoutError" ? "The store does not answer." : error.message;
   }
 }
 

@@ -4,6 +4,8 @@
 const STALL_THRESHOLD_MS = 2000;
 // A core node reads the store four times a second, and passes over an unresponsive member in 2 s.
 const STORE_OUTAGE_THRESHOLD_MS = 3000;
+// The threshold of the alert rule ProofcastPlaybackErrors.
+export const MIN_ERROR_FREE_RATIO = 0.99;
 const SECONDS_PER_DAY = 86400;
 const CERTIFICATE_WARNING_DAYS = 30;
 const CERTIFICATE_CRITICAL_DAYS = 7;
@@ -26,6 +28,8 @@ const READINESS_LABELS = {
 export const formatRate = (kbps) => (Number.isFinite(kbps) ? `${(kbps / 1000).toFixed(1)} Mb/s` : "–");
 export const listLiveGroups = (status) => [status.group, ...status.other_groups];
 export const isCoreGroup = (status, { name }) => status.subscription.core_group_names.includes(name);
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+export const hasStoreOutage = (status) => status.store_error !== null || status.store_idle_ms > STORE_OUTAGE_THRESHOLD_MS;
 export const compareStates = ([left], [right]) => SEVERITY_ORDER.indexOf(left) - SEVERITY_ORDER.indexOf(right);
 export const hasStream = (group) => isFlowing(group.stream_idle_ms);
 
@@ -39,13 +43,14 @@ const isCatchingUp = (group) => group.splitters.some(({ state }) => state?.role 
 export const countReadyStandbys = (group) =>
   group.splitters.filter(({ state }) => state?.role === "standby" && state.readiness === "ready").length;
 
-export function getGroupState(group) {
+export function getGroupState(group, errorFreeRatio) {
   if (!hasActiveSplitter(group)) return ["critical", "no active splitter"];
   if (isCatchingUp(group)) return ["critical", "catching up"];
   if (group.match.has_ended) return ["info", "match ended"];
   if (!hasStream(group)) return ["critical", "no stream"];
   if (group.is_draining) return ["info", "draining"];
   if (group.viewer_count >= group.viewer_capacity) return ["critical", "full"];
+  if (errorFreeRatio < MIN_ERROR_FREE_RATIO) return ["warning", "playback errors"];
   if (group.short_team_count > 0) return ["warning", "shortfall"];
   return ["ok", "serving"];
 }
@@ -105,7 +110,7 @@ export function listAlerts(status, droppingGroupNames) {
 
 function formatGroupNames(names) {
   const omittedCount = names.length - MAX_LISTED_GROUP_COUNT;
-  const list = names.slice(0, MAX_LISTED_GROUP_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+  const list = names.sort(compareNames).slice(0, MAX_LISTED_GROUP_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
   return `${names.length > 1 ? "Groups" : "Group"} ${list}`;
 }
 
