@@ -32,6 +32,7 @@ pub struct Candidate {
     id: CandidateId,
     candidate_count: usize,
     is_single_group: bool,
+    group_index: usize,
     state: State,
     /// Set while `state` is a sealing one.
     term: Option<Term>,
@@ -92,6 +93,7 @@ impl Candidate {
             },
             candidate_count: config.candidate_count,
             is_single_group: config.is_single_group,
+            group_index: config.group_index,
             state: State::Discovering,
             term: None,
             epochs: EpochAllocator::new(
@@ -443,7 +445,9 @@ impl Candidate {
     fn select_trial(&self, own: &SealerReport) -> Option<usize> {
         let term = self.term.as_ref()?;
         self.table.find_rival_index(|rival| {
-            !term.has_used_epoch(rival.epoch) && rival.get_strength() > own.get_strength()
+            !term.has_used_epoch(rival.epoch)
+                && rival.group_index != own.group_index
+                && rival.get_strength() > own.get_strength()
         })
     }
 
@@ -509,6 +513,7 @@ impl Candidate {
                 && local.has_media
                 && !self.is_recounting(now)
                 && (self.is_serving || viewer_count > 0),
+            group_index: self.group_index,
             has_media: local.has_media,
             position: local.position,
             viewer_count: if self.is_recounting(now) {
@@ -521,6 +526,8 @@ impl Candidate {
 }
 
 /// Returns whether both sealers continue, because the stronger one's stream may not reach the other.
+/// Within a group the splitters merge at once, and the viewers that move need the merged epoch.
 fn is_merge_deferred(first: &SealerReport, second: &SealerReport) -> bool {
-    std::cmp::min_by_key(first, second, |report| report.get_strength()).is_detached
+    first.group_index != second.group_index
+        && std::cmp::min_by_key(first, second, |report| report.get_strength()).is_detached
 }

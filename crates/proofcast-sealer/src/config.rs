@@ -21,6 +21,8 @@ pub struct SealerConfig {
     pub candidate_digest: u64,
     /// Whether all core nodes form one group, whose active splitter should then seal.
     pub is_single_group: bool,
+    /// The index of the first candidate of the own group.
+    pub group_index: usize,
     /// The first block sequence of a broadcast.
     pub first_block_sequence: u32,
     pub blocks: BlockConfig,

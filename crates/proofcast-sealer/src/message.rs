@@ -97,6 +97,8 @@ pub struct SealerReport {
     pub replaced_epoch: Option<Epoch>,
     /// Set while a rival's stream has yet to pass its trial. It then does not yield, although it is the weaker.
     pub is_detached: bool,
+    /// See [`crate::SealerConfig::group_index`].
+    pub group_index: usize,
     pub has_media: bool,
     /// Where the next block of its lowest rendition starts.
     pub position: u64,

@@ -35,6 +35,7 @@ impl Subscription {
             candidate_count: 1,
             candidate_digest: 0,
             is_single_group: true,
+            group_index: 0,
             first_block_sequence,
             blocks: BlockConfig::default(),
         };

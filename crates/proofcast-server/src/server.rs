@@ -47,6 +47,9 @@ impl Server {
             candidate_count: table.list_cores().len(),
             candidate_digest: table.compute_core_digest(),
             is_single_group: (table.list_cores().iter()).all(|index| table.is_in_own_group(*index)),
+            group_index: (table.list_cores().iter())
+                .position(|index| table.is_in_own_group(*index))
+                .unwrap_or(candidate_index),
             first_block_sequence: config.first_block_sequence,
             blocks: config.delivery.get_block_config(),
         });

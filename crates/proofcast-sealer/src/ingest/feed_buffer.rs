@@ -124,7 +124,7 @@ impl FeedBuffer {
             }
             // A copy that has not matched since the change may still deliver the skipped packets.
             if let Some(changed_at) = timeline.copy_changed_at
-                && self.lock.skew().is_none()
+                && !self.lock.has_matched_since(changed_at)
                 && played.shares_payload_with(&self.history)
             {
                 let index = self.packets.find_index(changed_at + MAX_SKEW);

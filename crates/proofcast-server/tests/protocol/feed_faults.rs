@@ -297,9 +297,8 @@ fn media_without_timestamps_and_a_known_order_is_skipped() {
     }
 }
 
-/// An expected failure. See "Streams without timestamps" in journal/forward-only-output.md.
+/// See "Streams without timestamps" in journal/forward-only-output.md.
 #[test]
-#[should_panic(expected = "the output moved backward")]
 fn successor_with_a_lagging_feed_repeats_nothing_after_a_confirmed_position() {
     for seed in [985, 1256] {
         assert!(
