@@ -52,6 +52,7 @@ REPLACEMENTS = {
     "start_s = 20": "start_s = 5",
     "start_s = 50": "start_s = 12",
     "bitrate_kbps = 3000": "bitrate_kbps = 1000",
+    "keyframe_size_ratio = 8": "keyframe_size_ratio = 8\nrendition_ratios = [0.3, 1.0]",
     "monitors_per_team = 3": "monitors_per_team = 0",
     "initial_honest_count = 397": "initial_honest_count = 10",
     "victim_count = 60": "victim_count = 2",
@@ -81,7 +82,7 @@ class FleetTest(unittest.TestCase):
             with self.assertRaisesRegex(ValueError, message):
                 load_inventory(self.inventory)
 
-    def test_run_has_every_fault_and_counts_every_viewer(self) -> None:
+    def test_run_of_a_ladder_has_every_fault_and_counts_every_viewer(self) -> None:
         scenario = SCENARIO.read_text()
         for old, new in REPLACEMENTS.items():
             self.assertIn(old, scenario)
@@ -116,6 +117,7 @@ class FleetTest(unittest.TestCase):
         self.assertEqual(set(summary["counts"].values()), {0})
         self.assertGreater(summary["latencies_ms"]["expulsion"]["count"], 0)
         self.assertGreater(summary["error_free_ratio"], 0.5)
+        self.assertGreater(summary["played_bitrate_ratio"], 0.35)
         for fault in ("sealer", "splitter", "site"):
             self.assertGreater(summary["takeovers_ms"][fault]["count"], 5)
         # A busy machine may miss the other targets, and teams this small always miss the offload.

@@ -84,12 +84,20 @@ class Host:
                 "--initial-cluster=" + ",".join(f"{k}={url}" for k, url in peer_urls.items()),
             )
         if self.address == region.core:
-            feed = f"udp://{self.address}:{Port.FEED}?allow={self.inventory.source}"
-            self.start_splitter(f"--input={feed}")
+            self.start_splitter(*self.list_feed_arguments())
         for addresses in region.groups.values():
             if self.address in addresses:
                 time.sleep(STANDBY_DELAY_S * addresses.index(self.address))
                 self.start_splitter()
+
+    def list_feed_arguments(self) -> list[str]:
+        urls = [
+            f"udp://{self.address}:{Port.FEED + index}?allow={self.inventory.source}"
+            for index, _ in enumerate(self.scenario["stream"].get("rendition_ratios", [1]))
+        ]
+        if len(urls) == 1:
+            return [f"--input={urls[0]}"]
+        return [f"--rendition=rendition-{index}={url}" for index, url in enumerate(urls)]
 
     def start_splitter(self, *arguments: str) -> None:
         self.start_process(

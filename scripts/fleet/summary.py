@@ -53,6 +53,9 @@ def summarize_run(site: Path, result_paths: list[Path]) -> Table:
         f"from_second_{second}": fmean(find_offload(each, second) for each in reports.values())
         for second in (0, kickoff_end)
     }
+    summary["played_bitrate_ratio"] = fmean(
+        report["metrics"]["played_bitrate_ratio"] for report in reports.values()
+    )
     machines = {name: report["machines"][0] for name, report in reports.items()}
     summary["teams_that_lacked_cpu"] = [name for name, x in machines.items() if x["lacked_cpu"]]
     summary["cores_per_team"] = fmean(x["swarm"]["mean_cpu_cores"] for x in machines.values())

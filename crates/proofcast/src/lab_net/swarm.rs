@@ -47,7 +47,7 @@ pub struct SwarmArguments {
 pub struct SourceArguments {
     #[command(flatten)]
     recording: RecordingArguments,
-    /// A splitter's input; repeat it for each splitter
+    /// A splitter's input; repeat it for each splitter. Higher renditions take the following ports
     #[arg(long, value_name = "udp://HOST:PORT", required = true, value_parser = parse_output)]
     output: Vec<SocketAddr>,
 }

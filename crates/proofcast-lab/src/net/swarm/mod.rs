@@ -246,16 +246,13 @@ fn hash_scenario(scenario: &Scenario, writer: Writer) -> anyhow::Result<[u8; 32]
     Ok(blake3::hash(toml::to_string(&scenario)?.as_bytes()).into())
 }
 
-/// Returns the fields that need emulated addresses, several feeds, or knowledge that only a splitter has.
+/// Returns the fields that need emulated addresses, or knowledge that only a splitter has.
 fn list_unsupported_fields(
     scenario: &Scenario,
     has_root_key: bool,
     has_cache: bool,
 ) -> Vec<String> {
     let mut fields = Vec::new();
-    if scenario.stream.rendition_ratios.len() > 1 {
-        fields.push("stream.rendition_ratios".into());
-    }
     if scenario.deployment.monitors_per_team > 0 && !has_root_key {
         fields.push("deployment.monitors_per_team".into());
     }

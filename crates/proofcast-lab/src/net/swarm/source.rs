@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::time::SystemTime;
 
+use anyhow::ensure;
 use proofcast_proto::{CHUNK_SIZE, Time};
 
 use super::{create_history, create_shared_source};
@@ -11,6 +12,8 @@ use crate::net::clock::StreamClock;
 use crate::net::history_file::{Entry, Writer};
 use crate::plan::Plan;
 
+/// Each rendition after the lowest goes to the next port of each output.
+///
 /// Latencies count from the schedule, so the history holds only how well it was kept.
 pub async fn run_source(
     plan: &Plan,
@@ -24,6 +27,11 @@ pub async fn run_source(
     );
     let mut senders = Vec::new();
     for output in outputs {
+        let port_count = source.feeds().values().count();
+        ensure!(
+            u16::try_from(usize::from(output.port()) + port_count - 1).is_ok(),
+            "{port_count} renditions need as many ports from {output} on"
+        );
         let local_ip: IpAddr = if output.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()
         } else {
@@ -49,7 +57,9 @@ pub async fn run_source(
             .chunks(CHUNK_SIZE)
         {
             for (socket, output, has_failed) in &mut senders {
-                if let Err(error) = socket.send_to(datagram, *output)
+                let port = output.port() + write.rendition.as_usize() as u16;
+                let output = SocketAddr::new(output.ip(), port);
+                if let Err(error) = socket.send_to(datagram, output)
                     && !std::mem::replace(has_failed, true)
                 {
                     eprintln!("cannot send to {output}, continuing: {error}");
