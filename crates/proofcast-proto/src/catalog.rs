@@ -83,13 +83,37 @@ impl Catalog {
             .unwrap_or(RenditionIndex::LOWEST)
     }
 
-    /// Returns the rendition that a viewer with the limit `max_name` should play: the highest that has not
-    /// stopped, or without any, the highest.
-    pub fn select_rendition(&self, max_name: Option<StreamName>) -> RenditionIndex {
+    /// Returns the highest rendition that is known to have at most `max_kbps`, or else the lowest.
+    pub fn find_fitting(&self, max_kbps: u32) -> RenditionIndex {
+        (self.renditions.iter().rev())
+            .find(|(_, rendition)| (1..=max_kbps).contains(&rendition.bitrate_kbps))
+            .map_or(RenditionIndex::LOWEST, |(index, _)| index)
+    }
+
+    /// Returns the rendition in which a viewer with these limits should start. Until the bitrates are
+    /// measured, `max_kbps` has no effect.
+    pub fn select_start(
+        &self,
+        max_name: Option<StreamName>,
+        max_kbps: Option<u32>,
+    ) -> RenditionIndex {
         let limit = self.find_limit(max_name);
-        RenditionIndex::list_all(limit.as_usize() + 1)
-            .rev()
-            .find(|index| !self.is_stopped(*index))
+        let is_measured = (self.renditions.values()).any(|rendition| rendition.bitrate_kbps > 0);
+        let fitting = (max_kbps.filter(|_| is_measured)).map(|kbps| self.find_fitting(kbps));
+        self.select_rendition(fitting.unwrap_or(limit), limit)
+    }
+
+    /// Returns the highest rendition up to `ceiling` that has not stopped. Without any, it exceeds
+    /// `ceiling` as little as it can, and never `limit`.
+    pub fn select_rendition(
+        &self,
+        ceiling: RenditionIndex,
+        limit: RenditionIndex,
+    ) -> RenditionIndex {
+        let indices = RenditionIndex::list_all(limit.as_usize() + 1);
+        let mut running = indices.filter(|index| !self.is_stopped(*index));
+        (running.clone().rfind(|index| *index <= ceiling))
+            .or_else(|| running.next())
             .unwrap_or(limit)
     }
 
@@ -133,7 +157,7 @@ mod tests {
             (Some("level0"), 0),
             (Some("level4"), 0),
         ] {
-            let index = catalog.select_rendition(max_name.map(|name| name.parse().unwrap()));
+            let index = catalog.select_start(max_name.map(|name| name.parse().unwrap()), None);
             assert_eq!(index, RenditionIndex(expected));
         }
     }

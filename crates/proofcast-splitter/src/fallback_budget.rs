@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::CHUNK_WIRE_SIZE;
+use proofcast_proto::wire::{CHUNK_WIRE_SIZE, STANDING_REQUEST_LIFETIME};
 use proofcast_proto::{CHUNK_SIZE, SessionId, Time, millis};
 
 /// The capacity of the bucket. It exceeds a block interval, because all members request a block at once.
@@ -44,6 +44,9 @@ const WHOLE_DEMAND_RATIOS: [f64; 2] = [0.8, 0.5];
 
 /// Reservations end once they exceed this share of the budget.
 const RETENTION_SHARE: f64 = 0.94;
+
+/// The shares of the budget within which a standing request gets a reservation, and keeps one.
+const STANDING_SHARES: [f64; 2] = [0.7, 0.8];
 
 /// In streams. It covers the repetition of lost contents.
 const RESERVATION_RATE: f64 = 1.1;
@@ -82,6 +85,8 @@ pub struct FallbackBudget {
     limits_all_members: bool,
     is_rate_unconfirmed: bool,
     reservation_count: usize,
+    /// The sum of their stream ratios.
+    reserved_streams: f64,
     takeover: Option<Takeover>,
     updated_at: Time,
     granted_chunk_count: u64,
@@ -96,6 +101,8 @@ pub struct Requester {
     pub prefix: Option<IpAddr>,
     pub has_udp: bool,
     pub entered_team_at: Time,
+    /// The bitrate of its rendition, in those of the rendition whose blocks the budget counts.
+    pub stream_ratio: f64,
 }
 
 /// A successor does not know whom its predecessor served, but ranks the members as that did.
@@ -120,6 +127,8 @@ struct Demand {
     reservation: Option<Reservation>,
     /// Until then it counts as heavy, because a restored reservation precedes the demand.
     heavy_until: Time,
+    /// Until then it asks for every block. Without a reservation it gets none, and keeps its other rights.
+    standing_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -157,6 +166,7 @@ impl FallbackBudget {
             limits_all_members: false,
             is_rate_unconfirmed: false,
             reservation_count: 0,
+            reserved_streams: 0.0,
             takeover: None,
             updated_at: now,
             granted_chunk_count: 0,
@@ -192,12 +202,12 @@ impl FallbackBudget {
     /// counts as the first, or a direct feed could leave no room for one.
     pub fn get_reserved_kbps(&self) -> Option<f64> {
         let is_excluded = |demand: &Demand| demand.is_refused && !demand.requester.has_udp;
-        let count = match self.reservation_count {
-            0 => usize::from(self.demands.values().any(is_excluded)),
-            count => count,
+        let streams = match self.reservation_count {
+            0 => f64::from(self.demands.values().any(is_excluded)),
+            _ => self.reserved_streams,
         };
-        let content_rate = count as f64 * self.stream_demand / DEMAND_DECAY_SECONDS;
-        (count > 0).then(|| content_rate / HEAVY_DEMAND_SHARE * CHUNK_WIRE_SIZE as f64 / 125.0)
+        let content_rate = streams * self.stream_demand / DEMAND_DECAY_SECONDS;
+        (streams > 0.0).then(|| content_rate / HEAVY_DEMAND_SHARE * CHUNK_WIRE_SIZE as f64 / 125.0)
     }
 
     pub fn has_refused_members(&self) -> bool {
@@ -269,6 +279,22 @@ impl FallbackBudget {
             credit: self.peak_stream_demand + self.max_light_demand,
         });
         self.reservation_count = self.reservation_count.max(rank + 1);
+        self.reserved_streams = self
+            .reserved_streams
+            .max(self.reservation_count as f64 * requester.stream_ratio);
+    }
+
+    pub fn record_standing_request(&mut self, now: Time, requester: Requester) {
+        let demand = (self.demands.entry(requester.session)).or_insert(Demand::new(now, requester));
+        (demand.requester, demand.requested_at) = (requester, now);
+        demand.standing_until = now + STANDING_REQUEST_LIFETIME;
+    }
+
+    /// Yields the members that are to be sent every block.
+    pub fn list_pushed_members(&self, now: Time) -> impl Iterator<Item = SessionId> {
+        (self.demands.values())
+            .filter(move |demand| now < demand.standing_until && demand.reservation.is_some())
+            .map(|demand| demand.requester.session)
     }
 
     pub fn remove_member(&mut self, session: SessionId) {
@@ -301,7 +327,8 @@ impl FallbackBudget {
             let is_waiting = (demand.is_refused || demand.is_starved)
                 && !demand.requester.has_udp
                 && now - demand.requested_at < WAIT_TIMEOUT;
-            if is_waiting || now < demand.heavy_until || demand.amount > max_light_demand {
+            let heavy_until = demand.heavy_until.max(demand.standing_until);
+            if is_waiting || now < heavy_until || demand.amount > max_light_demand {
                 heavy.push(demand);
             } else {
                 (demand.is_refused, demand.reservation) = (false, None);
@@ -336,18 +363,29 @@ impl FallbackBudget {
             }
         }
         let (mut partial_amount, mut optional_amount, mut reservation_count) = (0.0, 0.0, 0);
+        let mut streams = 0.0;
         for demand in heavy {
-            let (is_reserved, count) = (demand.reservation.is_some(), reservation_count as f64);
+            let (is_reserved, ratio) =
+                (demand.reservation.is_some(), demand.requester.stream_ratio);
+            let is_standing = now < demand.standing_until;
+            let used_amount = partial_amount + streams * whole_amount;
+            let whole_amount = whole_amount * ratio;
             let min_ratio = WHOLE_DEMAND_RATIOS[usize::from(is_reserved)];
-            let is_whole = !demand.requester.has_udp || demand.amount >= whole_amount * min_ratio;
-            let used_amount = partial_amount + count * whole_amount;
+            let is_whole = !demand.requester.has_udp
+                || is_standing
+                || demand.amount >= whole_amount * min_ratio;
             // A reservation starts within tighter limits than it ends in, so that it does not come and go.
             let fits = match (is_whole, is_reserved) {
                 (false, _) => used_amount + demand.amount <= heavy_capacity,
+                // It has a cache, and so leaves room for the repairs of all who have.
+                _ if is_standing => {
+                    used_amount + whole_amount
+                        <= capacity * STANDING_SHARES[usize::from(is_reserved)]
+                }
                 (true, true) if self.is_rate_unconfirmed && !is_newcomer(demand) => true,
                 (true, true) => used_amount + whole_amount <= retention_capacity,
                 (true, false) => {
-                    partial_amount + (count + 1.0) * self.peak_stream_demand * decay
+                    partial_amount + (streams + ratio) * self.peak_stream_demand * decay
                         <= admission_capacity
                 }
             };
@@ -368,17 +406,18 @@ impl FallbackBudget {
                 rank: reservation_count,
                 credit: (demand.reservation)
                     .map_or(f64::MAX, |earlier| {
-                        earlier.credit + content_count as f64 * RESERVATION_RATE
+                        earlier.credit + content_count as f64 * ratio * RESERVATION_RATE
                     })
                     .min(self.peak_stream_demand + max_light_demand),
             });
+            demand.is_refused &= !is_standing || demand.amount > flood_demand;
             match demand.reservation {
-                Some(_) => reservation_count += 1,
+                Some(_) => (reservation_count, streams) = (reservation_count + 1, streams + ratio),
                 None if !demand.is_refused => partial_amount += demand.amount,
                 None => {}
             }
         }
-        self.reservation_count = reservation_count;
+        (self.reservation_count, self.reserved_streams) = (reservation_count, streams);
     }
 
     fn get_flood_demand(&self) -> f64 {
@@ -460,6 +499,7 @@ impl Demand {
             is_starved: false,
             reservation: None,
             heavy_until: Time::MIN,
+            standing_until: Time::MIN,
         }
     }
 
@@ -520,6 +560,7 @@ mod tests {
             prefix: Some([198, 51, prefix, 0].into()),
             has_udp,
             entered_team_at: Time::ZERO + millis(number.into()),
+            stream_ratio: 1.0,
         }
     }
 
@@ -689,6 +730,7 @@ mod tests {
                 prefix: None,
                 has_udp,
                 entered_team_at: Time::ZERO,
+                stream_ratio: 1.0,
             };
             let mut budget = FallbackBudget::new(Time::ZERO, 25_000);
             assert_eq!(

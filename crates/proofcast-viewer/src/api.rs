@@ -268,12 +268,18 @@ pub struct ViewerStatus {
     /// Why that is not the highest of `renditions`.
     #[serde(default)]
     pub rendition_reason: Option<RenditionReason>,
+    /// The current [`ViewerConfig::max_rendition`].
+    #[serde(default)]
+    pub max_rendition: Option<String>,
     /// The stream's renditions, lowest first.
     #[serde(default)]
     pub renditions: Vec<RenditionStatus>,
     /// The region in which the splitter has located the viewer, if any.
     #[serde(default)]
     pub region: Option<String>,
+    /// The last measured rate of the downlink. It is measured only as far as the choice of a rendition needs.
+    #[serde(default)]
+    pub downlink_kbps: Option<u32>,
     /// The number of members in the team, the viewer included.
     pub team_size: usize,
     /// The number of teammates from which datagrams arrive.
@@ -314,6 +320,10 @@ pub enum RenditionReason {
     UnknownLimit,
     /// The feeds of the higher ones within its limit have stopped.
     FeedStopped,
+    /// Its downlink is too slow for the next higher one, or has not been measured yet.
+    Downlink,
+    /// Chunks of a higher one have missed their deadline, although its downlink showed no queue.
+    Delivery,
     /// It waits for a keyframe, or for room in a team of another rendition.
     SwitchPending,
 }

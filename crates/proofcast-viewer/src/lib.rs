@@ -22,6 +22,7 @@
 //!     RelayService      bursts, pushes, replies and their quotas
 //!     Playout           the position of the output
 //!     PlaybackMeter     error-free and errored seconds
+//!   RateController      the highest rendition that the link and the team carry
 //!   ForgeryReporter     reports that await a durable ban
 //!   EgressScheduler     signals and padding to send
 //!     UplinkEstimator   the pacing rate
@@ -47,6 +48,7 @@ mod playback_meter;
 mod playout;
 mod pushes;
 mod quota;
+mod rate_control;
 mod relay;
 mod reporter;
 mod requests;

@@ -30,6 +30,7 @@ use crate::messages::{Arrival, PathStatus, PingUrgency, Recipient, StreamUpdate}
 use crate::peers::{PeerTable, Roster};
 use crate::pipeline::{MediaPipeline, PipelineEvent};
 use crate::playback_meter::Sources;
+use crate::rate_control::RateController;
 use crate::reporter::ForgeryReporter;
 use crate::requests::Source;
 use crate::session::{PingReport, ResumeState, SessionEvent, SplitterPaths, SplitterSession};
@@ -52,6 +53,7 @@ pub struct Viewer {
     roster: Roster,
     peers: PeerTable,
     media: MediaPipeline,
+    rates: RateController,
     reporter: ForgeryReporter,
     cache: Option<CacheClient>,
     egress: EgressScheduler,
@@ -87,6 +89,7 @@ impl Viewer {
             roster: Roster::new(config.stream),
             peers: PeerTable::new(&config, random.random()),
             media: MediaPipeline::new(now, &config, config.stream),
+            rates: RateController::new(),
             reporter: ForgeryReporter::default(),
             cache: config.has_cache.then(|| CacheClient::new(config.stream)),
             egress: EgressScheduler::new(now, config.get_upload_limit_kbps(), random.random()),
@@ -276,6 +279,8 @@ impl Viewer {
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome {
+        self.rates
+            .record_datagram(now, message.estimate_wire_size());
         if source.is_some() {
             let content_size = (message.content()).map_or(0, |content| content.payload().len());
             self.session.record_datagram(now, content_size);
@@ -383,6 +388,10 @@ impl Viewer {
                 DatagramOutcome::Accepted
             }
             Signal::Padding => DatagramOutcome::Accepted,
+            Signal::RequestedPadding { id, sent_at } => {
+                self.rates.record_padding(now, id, sent_at);
+                DatagramOutcome::Accepted
+            }
             signal => {
                 let outcome = self
                     .session
@@ -581,13 +590,7 @@ impl Viewer {
             SessionEvent::CacheCheckFinished => self.events.release_media(),
             SessionEvent::CachedStreamRejected => self.discard_cached_stream(now),
             SessionEvent::RenditionEntered => self.enter_rendition(now),
-            // A pong waits in the gateway's connection, which neither the neighbors nor the cache share.
-            SessionEvent::DownlinkSample(_)
-                if self.config.peer_transport == PeerTransport::DataChannels =>
-            {
-                self.media.record_queue_delay(now, Duration::ZERO)
-            }
-            SessionEvent::DownlinkSample(delay) => self.media.record_queue_delay(now, delay),
+            SessionEvent::DownlinkSample(delay) => self.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),
             SessionEvent::RouteGrown => {
@@ -631,6 +634,7 @@ impl ViewerProtocol for Viewer {
             ControlEvent::Opened => {
                 let (epoch, playout) = (self.session.epochs().current(), self.media.playout());
                 let resume = ResumeState {
+                    max_bitrate_kbps: self.get_start_kbps(),
                     playback_reports: self.media.meter().list_unacknowledged_reports(),
                     played: epoch
                         .and_then(|epoch| playout.get_played_position(now, epoch.certificate())),
@@ -660,7 +664,7 @@ impl ViewerProtocol for Viewer {
     }
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {
-        self.counters.cache_byte_count += body.as_ref().map_or(0, Bytes::len) as u64;
+        self.record_fetched_bytes(now, body.as_ref().map_or(0, Bytes::len));
         let response = (self.cache.as_mut()).and_then(|cache| {
             cache.handle_response(now, request, body, unix_time_s, &mut self.random)
         });
@@ -720,7 +724,8 @@ impl ViewerProtocol for Viewer {
         let mode = self.session.paths()?.get_status().mode;
         let is_pushed =
             mode == Some(DeliveryMode::Direct) || self.get_media_path() == MediaPath::Mesh;
-        if send_at.is_some() || self.reporter.has_reports() || !is_pushed {
+        if send_at.is_some() || self.reporter.has_reports() || self.rates.is_probing() || !is_pushed
+        {
             return None;
         }
         let deadlines = [
@@ -759,8 +764,10 @@ impl ViewerProtocol for Viewer {
             epoch: self.session.epochs().current().map(|epoch| epoch.number()),
             rendition: self.session.get_rendition_name(),
             rendition_reason: self.session.get_rendition_reason(),
+            max_rendition: self.config.max_rendition.map(|name| name.to_string()),
             renditions: self.session.list_renditions(),
             region: self.session.get_region_name(),
+            downlink_kbps: self.rates.get_downlink_kbps(),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),
             reachable_peer_count: self.peers.reachable_slots().len(),
             uplink_kbps: self.egress.uplink().capacity_kbps(),

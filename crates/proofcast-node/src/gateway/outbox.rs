@@ -97,7 +97,9 @@ impl Outbox {
             _ => return None,
         };
         let priority = match Datagram::parse(self.stream, &datagram).ok()?.message {
-            Message::Signal(Signal::Padding) => MediaPriority::Low,
+            Message::Signal(Signal::Padding | Signal::RequestedPadding { .. }) => {
+                MediaPriority::Low
+            }
             Message::Signal(_) => return None,
             Message::Turn { .. } => MediaPriority::High,
             message => match message.content().map(|content| content.kind()) {

@@ -206,6 +206,8 @@ pub struct Join {
     pub is_trial: bool,
     /// The name of the highest rendition that the viewer accepts. `None` accepts all.
     pub max_rendition: Option<Box<StreamName>>,
+    /// The highest bitrate at which it is to start. `None` accepts all.
+    pub max_bitrate_kbps: Option<u32>,
 }
 
 /// What a viewer that is already watching holds. One without a session sets only `match_number`.
@@ -377,6 +379,7 @@ impl Default for Join {
             is_move_only: false,
             is_trial: false,
             max_rendition: None,
+            max_bitrate_kbps: None,
         }
     }
 }

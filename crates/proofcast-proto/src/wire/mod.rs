@@ -45,7 +45,8 @@ pub use refusal::{Refusal, TicketError};
 pub use routes::{DistanceVector, RouteSignal, StripeOffer, StripeSet};
 pub use signal::{
     Acceptance, BlockSignal, DeliveryMode, Hello, MAX_RECEIPT_QUEUE_DELAY, MIN_PING_INTERVAL,
-    MeshRole, NatBehavior, PathReport, Ping, Pong, RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,
+    MeshRole, NatBehavior, PaddingRequest, PathReport, Ping, Pong, RECEIPT_INTERVAL, Receipt,
+    ReportHalf, STANDING_REQUEST_LIFETIME, Signal,
 };
 pub use stream_history::{SignedStreamHistory, StreamHistory};
 

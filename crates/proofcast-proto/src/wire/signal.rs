@@ -77,6 +77,29 @@ pub enum Signal {
     Move(Box<super::MoveRequest>),
     /// Between neighbors.
     Routes(super::RouteSignal),
+    /// From a viewer to the active splitter, to measure its downlink.
+    PaddingRequest(PaddingRequest),
+    /// One datagram of the answer.
+    RequestedPadding {
+        id: u8,
+        sent_at: Time,
+    },
+    /// From a viewer to the active splitter: asks for every block of the next [`STANDING_REQUEST_LIFETIME`].
+    StandingRequest,
+}
+
+pub const STANDING_REQUEST_LIFETIME: Duration = Duration::from_millis(2_000);
+
+/// The splitter sends all the datagrams or none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PaddingRequest {
+    pub id: u8,
+    pub datagram_count: u16,
+}
+
+impl PaddingRequest {
+    /// They test a downlink for the highest stream rate.
+    pub const MAX_DATAGRAM_COUNT: u16 = 300;
 }
 
 /// A viewer's answer to a [`Signal::PathProbe`].
@@ -252,6 +275,7 @@ impl Signal {
         matches!(
             self,
             Self::Padding
+                | Self::RequestedPadding { .. }
                 | Self::Ping(Ping {
                     is_padded: true,
                     ..

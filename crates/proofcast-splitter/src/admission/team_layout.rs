@@ -93,12 +93,13 @@ impl TeamLayout {
         let Some(catalog) = &self.catalog else {
             return RenditionIndex::LOWEST;
         };
-        let best = catalog.select_rendition(join.max_rendition.as_deref().copied());
+        let max_name = join.max_rendition.as_deref().copied();
+        let limit = catalog.find_limit(max_name);
         // One that is watching continues without a gap, and switches later. Any other has at most prefetched.
         (join.played.as_ref().filter(|_| join.resume.is_some()))
             .map(|played| played.rendition)
-            .filter(|played| *played < best && !catalog.is_stopped(*played))
-            .unwrap_or(best)
+            .filter(|played| *played <= limit && !catalog.is_stopped(*played))
+            .unwrap_or_else(|| catalog.select_start(max_name, join.max_bitrate_kbps))
     }
 
     /// Yields the renditions up to `preferred` that a viewer could enter instead, best first.

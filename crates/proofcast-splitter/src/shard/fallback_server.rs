@@ -64,6 +64,10 @@ impl FallbackServer {
         self.budget.record_takeover(members);
     }
 
+    pub fn record_standing_request(&mut self, now: Time, requester: Requester) {
+        self.budget.record_standing_request(now, requester);
+    }
+
     pub fn remove_member(&mut self, session: SessionId) {
         self.budget.remove_member(session);
     }
@@ -220,6 +224,7 @@ mod tests {
                     prefix: None,
                     has_udp: true,
                     entered_team_at: Time::ZERO,
+                    stream_ratio: 1.0,
                 };
                 let context = RequestContext {
                     rendition: RenditionIndex::LOWEST,

@@ -85,6 +85,8 @@ pub struct Shard {
     certificate_budget: FairBudget,
     probe_budget: TokenBucket,
     media: PerRendition<RenditionMedia>,
+    /// The rendition whose blocks pace the probes and the fallback.
+    round_rendition: proofcast_proto::RenditionIndex,
     fallback: FallbackServer,
     hosting: Hosting,
     link: LinkEstimator,
@@ -157,6 +159,7 @@ impl Shard {
                 CERTIFICATE_BURST,
             ),
             media: PerRendition::from_fn(MAX_RENDITION_COUNT, |_| RenditionMedia::new(config)),
+            round_rendition: Default::default(),
             fallback: FallbackServer::new(now, config),
             probe_budget: TokenBucket::new(
                 PROBES_PER_SECOND / count as f64,
@@ -561,6 +564,12 @@ impl Shard {
             Signal::Block(request) if self.epoch.is_active() => {
                 self.handle_request(now, id, path, &request)
             }
+            Signal::StandingRequest if self.epoch.is_active() => {
+                self.handle_standing_request(now, id)
+            }
+            Signal::PaddingRequest(request) if self.epoch.is_active() => {
+                self.send_padding(now, id, request)?
+            }
             Signal::PathReport(report) => self.transmitter.paths.handle_report(now, id, report),
             Signal::Unreachable(neighbors) if self.epoch.is_active() => {
                 team.handle_unreachable(now, slot, &neighbors)
@@ -632,6 +641,7 @@ impl Shard {
             prefix: session.prefix(),
             has_udp: member.state().address.is_some(),
             entered_team_at: member.entered_team_at(),
+            stream_ratio: self.get_stream_ratio(team_index),
         })
     }
 

@@ -39,6 +39,10 @@ const SIGNALLING_OVERHEAD: usize = 80;
 const SWITCHES_PER_SECOND: f64 = 1.0;
 const SWITCH_BURST: f64 = 4.0;
 
+/// In datagrams. An honest viewer probes once in 8 s while its link stays too slow, and three times at its start.
+const PADDING_PER_SECOND: f64 = 25.0;
+const PADDING_BURST: f64 = 500.0;
+
 /// A dozen pongs a second, and two padded ones at once. An honest viewer that is tunneled draws eight.
 const PONG_BYTES_PER_SECOND: f64 = 1_000.0;
 const PONG_BURST_SIZE: f64 = 3_500.0;
@@ -61,6 +65,7 @@ pub struct Session {
     signalling_budget: TokenBucket,
     pong_budget: TokenBucket,
     switch_budget: TokenBucket,
+    padding_budget: TokenBucket,
     /// Until then, the member's segments are dropped.
     stream_blocked_until: Time,
     certificate_usage: Usage,
@@ -101,6 +106,7 @@ impl Session {
             signalling_budget: TokenBucket::new(SIGNALLING_BYTES_PER_SECOND, SIGNALLING_BURST_SIZE),
             pong_budget: TokenBucket::new(PONG_BYTES_PER_SECOND, PONG_BURST_SIZE),
             switch_budget: TokenBucket::new(SWITCHES_PER_SECOND, SWITCH_BURST),
+            padding_budget: TokenBucket::new(PADDING_PER_SECOND, PADDING_BURST),
             stream_blocked_until: Time::MIN,
             certificate_usage: Usage::default(),
             own_path: None,
@@ -203,6 +209,11 @@ impl Session {
 
     pub fn take_switch_token(&mut self, now: Time) -> bool {
         self.switch_budget.try_take(now, 1.0)
+    }
+
+    /// Takes `count` datagrams of padding, if that leaves `reserve_ratio` of the member's budget.
+    pub fn take_padding_tokens(&mut self, now: Time, count: u16, reserve_ratio: f64) -> bool {
+        (self.padding_budget).try_take_above(now, count.into(), reserve_ratio)
     }
 
     /// Returns whether a ping may draw `reply` although the uplink is busy.

@@ -122,7 +122,10 @@ impl Transmitter {
             pong.hold_time_ms =
                 u16::try_from((now - pong.received_at).as_millis()).unwrap_or(u16::MAX);
         }
-        if let Message::Signal(Signal::PathProbe { sent_at }) = &mut message {
+        if let Message::Signal(
+            Signal::PathProbe { sent_at } | Signal::RequestedPadding { sent_at, .. },
+        ) = &mut message
+        {
             *sent_at = now;
         }
         let session = members.sessions.get_session(id)?;

@@ -82,6 +82,7 @@ impl MediaPipeline {
     pub fn enter_rendition(&mut self, now: Time, config: &ViewerConfig, stream: StreamId) {
         let previous = std::mem::replace(self, Self::new(now, config, stream));
         self.counters = previous.get_counters();
+        self.requests.continue_from(now, previous.requests);
         (self.meter, self.playout) = (previous.meter, previous.playout.into_next_rendition(now));
     }
 
@@ -423,6 +424,14 @@ impl MediaPipeline {
             self.availability
                 .poll_announcements(view, &self.blocks, max_count, random);
         signals.extend(self.poll_routes(view, path, uplink_kbps));
+        if path.is_some_and(|path| self.requests.poll_standing_request(view, path)) {
+            signals.push((Recipient::Splitter, Signal::StandingRequest));
+        }
+        let direct_mode = (self.requests.gets_direct_pushes(now)).then_some(DeliveryMode::Direct);
+        let path = path.map(|path| PathStatus {
+            mode: direct_mode.or(path.mode),
+            ..path
+        });
         let request_view = RequestView {
             is_subscribed: self.pushes.is_subscribed(),
             stream: view,

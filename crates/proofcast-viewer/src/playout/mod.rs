@@ -70,6 +70,8 @@ pub(crate) struct Playout {
     gate: SwitchGate,
     /// Whether frames are missing between the previous rendition and the next chunk that plays.
     has_switch_gap: bool,
+    /// Whether a player is running, and so needs the blocks before the switch first.
+    follows_switch: bool,
     /// The position after the last played packet, in the epoch that had it.
     played_end_position: u64,
     gap_search: Option<GapSearch>,
@@ -151,6 +153,7 @@ impl Playout {
     pub fn into_next_rendition(mut self, now: Time) -> Self {
         self.gate.start_opening(now);
         Self {
+            follows_switch: !self.gate.is_open(),
             gate: self.gate,
             ..Self::default()
         }
@@ -179,6 +182,10 @@ impl Playout {
         file_opened_at: Option<Time>,
     ) {
         (self.sources).set_signed_history(epoch, history, file_opened_at);
+    }
+
+    pub fn follows_switch(&self) -> bool {
+        self.follows_switch
     }
 
     pub fn has_position(&self) -> bool {
@@ -228,6 +235,7 @@ impl Playout {
     pub fn is_backlog(&self, id: BlockId, block: &Block) -> bool {
         id.0.saturating_sub(self.start_block.0) >= KEYFRAME_BLOCK_COUNT
             && block.sealed_at() < self.started_at
+            && !self.follows_switch
     }
 
     /// Returns whether waiting for the block's bursts is useless.

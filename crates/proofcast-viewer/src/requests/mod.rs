@@ -12,6 +12,7 @@ mod request_budget;
 mod request_table;
 mod selection;
 mod sources;
+mod standing_request;
 mod supplier_reporter;
 
 use std::time::Duration;
@@ -24,7 +25,7 @@ use proofcast_proto::wire::{BlockSignal, DeliveryMode};
 use proofcast_proto::{Backoff, BlockId, ContentSet, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
-use crate::messages::Recipient;
+use crate::messages::{PathStatus, Recipient};
 use crate::peers::PeerTable;
 use crate::quota::Quota;
 use crate::stream_view::StreamView;
@@ -39,6 +40,7 @@ use request_table::{Request, RequestTable};
 use selection::Selector;
 use sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, SourceTable};
 pub(crate) use sources::{SMALL_REQUEST_SIZE, Source};
+use standing_request::StandingRequest;
 use supplier_reporter::SupplierReporter;
 
 /// The queue that the window allows on a full downlink. Home routers hold at least this much.
@@ -83,6 +85,7 @@ pub(crate) struct RequestScheduler {
     /// The deadline of the latest block that the cache has failed or delayed.
     cache_failure_deadline: Option<Time>,
     cache_backoff: Backoff,
+    standing: StandingRequest,
     request_count: u64,
     failed_request_count: u64,
 }
@@ -112,9 +115,34 @@ impl RequestScheduler {
             connection_policy: ConnectionPolicy::default(),
             cache_failure_deadline: None,
             cache_backoff: Backoff::new(REFUSAL_RETRY_DELAY, MAX_CACHE_RETRY_DELAY),
+            standing: StandingRequest::default(),
             request_count: 0,
             failed_request_count: 0,
         }
+    }
+
+    /// Continues `previous` in another rendition, whose blocks are all live. What is known of the downlink
+    /// is kept while that is narrow.
+    pub fn continue_from(&mut self, now: Time, previous: Self) {
+        (self.started_at, self.standing) = (previous.started_at, previous.standing);
+        self.standing.schedule_renewal(now);
+        self.splitter_budget.grant_backlog_credit();
+        if previous.downlink.is_congested(now) {
+            self.downlink = previous.downlink;
+        }
+    }
+
+    /// Returns whether to send a [`proofcast_proto::wire::Signal::StandingRequest`] now.
+    pub fn poll_standing_request(&mut self, view: StreamView, path: PathStatus) -> bool {
+        // A tab's path to the splitter is TCP too.
+        let has_udp = path.is_address_proven && !path.is_tunneled && !view.peers.has_channels();
+        let has_neighbors = self.has_reliable_neighbor(view.peers);
+        has_udp && self.standing.poll_renewal(view.now, has_neighbors)
+    }
+
+    /// Returns whether the splitter pushes every block, as it does in a small team.
+    pub fn gets_direct_pushes(&self, now: Time) -> bool {
+        self.standing.is_served(now)
     }
 
     pub fn request_count(&self) -> u64 {
@@ -233,6 +261,9 @@ impl RequestScheduler {
         let request = (sender.zip(self.requests.find_block_mut(id)))
             .and_then(|(sender, block)| block.resolve_contents(sender, content, Some(received_at)));
         self.downlink.record_content(request.is_some());
+        if sender == Some(Source::Splitter) && request.is_none() && content.has_manifest() {
+            self.standing.record_push(received_at);
+        }
         if let Some((request, count)) = request
             && request.source.is_splitter()
             && request.pending.len() + count == request.accepted_count
@@ -320,6 +351,9 @@ impl RequestScheduler {
                 .get_block(fetch.block)
                 .map_or(request.sent_at, Block::sealed_at)
                 .max(request.sent_at);
+            let deadline_ratio =
+                (view.now - started_at).div_duration_f64(view.delivery.play_deadline());
+            self.standing.record_fetch(view.now, deadline_ratio);
             return self.complete_request(
                 request,
                 view.now - started_at,
@@ -396,6 +430,7 @@ impl RequestScheduler {
                 has_neighbors,
                 self.downlink.get_queue_delay(now),
             );
+            self.prefer_splitter(view, &demand, has_neighbors, &mut policy);
             if policy.awaits_pushes {
                 continue;
             }
@@ -479,6 +514,33 @@ impl RequestScheduler {
             self.sample_due_at = Some(now);
         }
         outgoing
+    }
+
+    /// The splitter answers by UDP in one round trip. That is sooner than a slow cache, and after a switch
+    /// sooner than a new connection or a new neighbor.
+    fn prefer_splitter(
+        &self,
+        view: &RequestView,
+        demand: &Demand,
+        has_neighbors: bool,
+        policy: &mut Policy,
+    ) {
+        let Some(path) = view
+            .path
+            .filter(|path| !path.is_tunneled && !view.stream.peers.has_channels())
+        else {
+            return;
+        };
+        let is_switching =
+            view.playout.follows_switch() && demand.precedes_bursts && demand.is_sealed;
+        policy.uses_splitter |= is_switching && !has_neighbors;
+        let is_direct = path.mode == Some(DeliveryMode::Direct);
+        if policy.uses_splitter && (is_switching || (is_direct && self.standing.is_cache_slow())) {
+            policy.uses_cache &= path.is_refused
+                || path.is_overloaded()
+                || !self.splitter_budget.has_credit(view.stream.now)
+                || self.sources.get_record(Source::Splitter).is_refusing();
+        }
     }
 
     /// Returns how many more chunks the downlink can take. A request occupies the window only for as

@@ -84,6 +84,10 @@ impl RequestBudget {
         }
     }
 
+    pub fn grant_backlog_credit(&mut self) {
+        self.credit = self.credit.max(BACKLOG_CREDIT);
+    }
+
     /// Returns how many requests may be sent at `now`, on all paths together.
     pub fn count_available(&self, now: Time) -> usize {
         let available =

@@ -57,6 +57,8 @@ pub(crate) enum SessionEvent {
 /// The state of other parts that a join reports in order to resume a session.
 #[derive(Default)]
 pub(crate) struct ResumeState {
+    /// See [`proofcast_proto::wire::Join::max_bitrate_kbps`].
+    pub max_bitrate_kbps: Option<u32>,
     pub playback_reports: Vec<PlaybackReport>,
     pub played: Option<PlayedPosition>,
 }

@@ -51,6 +51,7 @@ impl SplitterSession {
             monitor_credential: self.monitor_credential.clone(),
             ticket: self.ticket.clone(),
             max_peer_count: self.max_peer_count,
+            max_bitrate_kbps: resume.max_bitrate_kbps,
             played: resume.played.take().map(Box::new),
             resume: self.played_match.number().map(|match_number| {
                 let session = (self.paths())

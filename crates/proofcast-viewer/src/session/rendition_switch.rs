@@ -2,13 +2,15 @@
 
 use proofcast_media::ResumePoint;
 use proofcast_proto::wire::{MemberMessage, RenditionRequest, RenditionStart};
-use proofcast_proto::{RenditionIndex, StreamName, Time};
+use proofcast_proto::{Catalog, RenditionIndex, StreamName, Time};
 
 use super::SplitterSession;
 use crate::api::{RenditionReason, RenditionStatus};
 
 pub(super) struct RenditionSwitch {
     pub max_name: Option<StreamName>,
+    /// The highest rendition that the link and the team carry, and why no higher one is.
+    ceiling: Option<(RenditionIndex, RenditionReason)>,
     /// Set until the answer.
     requested_at: Option<Time>,
     next_request_at: Time,
@@ -22,6 +24,7 @@ impl RenditionSwitch {
     pub fn new(max_name: Option<StreamName>) -> Self {
         Self {
             max_name,
+            ceiling: None,
             requested_at: None,
             next_request_at: Time::MIN,
             answered_at: Time::MIN,
@@ -39,13 +42,29 @@ impl SplitterSession {
         self.switch.max_name = max_name;
     }
 
+    pub fn set_ceiling(&mut self, ceiling: Option<(RenditionIndex, RenditionReason)>) {
+        self.switch.ceiling = ceiling;
+    }
+
+    /// Returns the catalog, the current rendition and the user's limit, if the viewer has a choice.
+    pub fn get_ladder(&self) -> Option<(&Catalog, RenditionIndex, RenditionIndex)> {
+        let catalog = (self.follower.catalog()).filter(|it| it.renditions.rendition_count() > 1)?;
+        let limit = catalog.find_limit(self.switch.max_name);
+        Some((catalog, self.follower.get_rendition(), limit))
+    }
+
     pub(super) fn needs_switch(&self) -> bool {
         self.switch.has_mismatch || self.select_rendition() != self.follower.get_rendition()
     }
 
     /// Runs on each tick. Returns whether playback is to stop before its next keyframe. `resume_point` is where
-    /// it has ended so far.
-    pub fn advance_switch(&mut self, now: Time, resume_point: Option<ResumePoint>) -> bool {
+    /// it has ended so far. While it `is_overdue`, it may never receive that keyframe.
+    pub fn advance_switch(
+        &mut self,
+        now: Time,
+        resume_point: Option<ResumePoint>,
+        is_overdue: bool,
+    ) -> bool {
         // The other half of the deadline is for the blocks that were held back.
         let timeout = self.delivery().play_deadline() / 2;
         if let Some(requested_at) = self.switch.requested_at {
@@ -64,6 +83,7 @@ impl SplitterSession {
         }
         let current = self.follower.get_rendition();
         let has_stopped = self.switch.has_mismatch
+            || (is_overdue && self.select_rendition() < current)
             || (self.follower.catalog()).is_some_and(|catalog| catalog.is_stopped(current));
         if has_stopped || !matches!(resume_point, Some(ResumePoint::AfterFrame(_))) {
             let request = RenditionRequest {
@@ -98,7 +118,8 @@ impl SplitterSession {
         } else if self.select_rendition() != current {
             Some(RenditionReason::SwitchPending)
         } else if current < catalog.find_limit(max_name) {
-            Some(RenditionReason::FeedStopped)
+            let ceiling = self.switch.ceiling.filter(|(index, _)| *index <= current);
+            Some(ceiling.map_or(RenditionReason::FeedStopped, |(_, reason)| reason))
         } else {
             (current < catalog.find_limit(None)).then_some(RenditionReason::Limit)
         }
@@ -155,7 +176,8 @@ impl SplitterSession {
 
     fn select_rendition(&self) -> RenditionIndex {
         (self.follower.catalog()).map_or(self.follower.get_rendition(), |catalog| {
-            catalog.select_rendition(self.switch.max_name)
+            let limit = catalog.find_limit(self.switch.max_name);
+            catalog.select_rendition(self.switch.ceiling.map_or(limit, |(index, _)| index), limit)
         })
     }
 }

@@ -3,7 +3,7 @@
 use proofcast_proto::Time;
 use proofcast_proto::wire::DeliveryMode;
 
-use super::Viewer;
+use super::{Timer, Viewer};
 use crate::api::MediaPath;
 use crate::session::SplitterPaths;
 
@@ -25,6 +25,7 @@ impl Viewer {
                 .unwrap_or_default(),
             self.media.requests(),
         );
+        let tick_at = self.timers.get_deadline(Timer::Tick);
         match path.mode.filter(|_| !path.is_tunneled) {
             // A viewer with UDP has several connections only while they deliver.
             Some(_) if self.session.media_connections().len() > 1 => MediaPath::Tls,
@@ -32,6 +33,9 @@ impl Viewer {
                 MediaPath::Cache
             }
             Some(DeliveryMode::Direct) => MediaPath::Direct,
+            Some(_) if tick_at.is_some_and(|now| requests.gets_direct_pushes(now)) => {
+                MediaPath::Direct
+            }
             Some(DeliveryMode::Mesh) if self.peers.gets_bursts() => MediaPath::Mesh,
             Some(_) if requests.has_reliable_neighbor(&self.peers) => MediaPath::Neighbors,
             _ if requests.has_reliable_cache() => MediaPath::Cache,

@@ -75,6 +75,11 @@ fn documented_ladder_plays_each_rendition_and_survives_a_stopped_feed() -> Resul
         .process
         .wait_for_log("(360p, 540p, 720p)")?;
     for ((viewer, relay), height) in broadcast.viewers.iter().zip(&relays).zip(HEIGHTS) {
+        // A viewer starts low. A new player begins at the last keyframe, which then is of the new rendition.
+        wait_until("the viewer has risen to its limit", || {
+            (viewer.get_status()).is_ok_and(|status| status.rendition == Some(format!("{height}p")))
+        })?;
+        std::thread::sleep(std::time::Duration::from_secs(1));
         let mut output = vec![0; 300 * PACKET_SIZE];
         viewer.open_output()?.read_exact(&mut output)?;
         // The first packets can be repeated tables.
@@ -91,12 +96,18 @@ fn documented_ladder_plays_each_rendition_and_survives_a_stopped_feed() -> Resul
         assert_eq!(viewer.get_status()?.rendition, Some(format!("{height}p")));
         for path in ["stream.ts", "live.m3u8"] {
             let url = format!("http://{}/{path}", viewer.http_address);
-            let report = run_shell(
-                &broadcast,
-                &format!(
-                    "ffprobe -v error -analyzeduration 1M -show_entries stream=height:stream_tags=language {url}"
-                ),
-            )?;
+            let script = format!(
+                "ffprobe -v error -analyzeduration 1M -show_entries stream=height:stream_tags=language {url}"
+            );
+            // ffprobe begins some segments back, which can be before the switch.
+            let mut report = String::new();
+            for _ in 0..10 {
+                report = run_shell(&broadcast, &script)?;
+                if report.contains(&format!("height={height}")) {
+                    break;
+                }
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            }
             assert!(
                 report.contains(&format!("height={height}"))
                     && report.contains("language=en")

@@ -1,0 +1,64 @@
+//! The bytes that the viewer has recently received, by their time of arrival.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use proofcast_proto::{Time, millis};
+
+const BIN_DURATION: Duration = millis(20);
+
+/// The log spans 700 ms, so it follows a fall of the link's rate within that time.
+const BIN_COUNT: i64 = 35;
+
+/// The peak rate is that of 300 ms, which jitter and the driver's batches change by under a tenth.
+const WINDOW_BIN_COUNT: i64 = 15;
+
+/// So the fullest window exceeds the rate of a full link by about this factor.
+const PEAK_BIAS: f64 = 1.08;
+
+pub(super) struct ArrivalLog {
+    /// A ring of bins, each with its index since time 0 and its byte count.
+    bins: [(i64, f64); BIN_COUNT as usize],
+}
+
+impl ArrivalLog {
+    pub fn new() -> Self {
+        Self {
+            bins: [(i64::MIN, 0.0); BIN_COUNT as usize],
+        }
+    }
+
+    /// Records `size` bytes that have arrived evenly during `times`. The times of all calls end in order.
+    pub fn record_bytes(&mut self, times: Range<Time>, size: usize) {
+        let last = get_bin_index(times.end);
+        let first = get_bin_index(times.start).min(last);
+        for index in first.max(last - BIN_COUNT + 1)..=last {
+            let bin = &mut self.bins[index.rem_euclid(BIN_COUNT) as usize];
+            if bin.0 != index {
+                *bin = (index, 0.0);
+            }
+            bin.1 += size as f64 / (last - first + 1) as f64;
+        }
+    }
+
+    pub fn get_peak_kbps(&self, now: Time) -> f64 {
+        let last = get_bin_index(now);
+        let peak_size = (last - BIN_COUNT + WINDOW_BIN_COUNT..=last)
+            .map(|end| {
+                (0..WINDOW_BIN_COUNT)
+                    .map(|age| self.get_size(end - age))
+                    .sum()
+            })
+            .fold(0.0, f64::max);
+        peak_size / PEAK_BIAS / 125.0 / (BIN_DURATION * WINDOW_BIN_COUNT as u32).as_secs_f64()
+    }
+
+    fn get_size(&self, index: i64) -> f64 {
+        let (bin_index, size) = self.bins[index.rem_euclid(BIN_COUNT) as usize];
+        if bin_index == index { size } else { 0.0 }
+    }
+}
+
+fn get_bin_index(time: Time) -> i64 {
+    time.as_micros().div_euclid(BIN_DURATION.as_micros() as i64)
+}

@@ -1,0 +1,387 @@
+//! Decides the highest rendition that the viewer's link and its team carry.
+//!
+//! Lateness alone says nothing of the link, because teammates can cause it. The rate of the link comes
+//! only from a queue that the splitter's pongs have met, and from the splitter's padding.
+
+mod arrival_log;
+mod probe;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use proofcast_proto::wire::PaddingRequest;
+use proofcast_proto::{Catalog, RenditionIndex, Time, millis};
+
+use self::arrival_log::ArrivalLog;
+use self::probe::{Probe, ProbeResult};
+use crate::api::RenditionReason;
+
+/// What the downlink is assumed to carry until it is measured.
+const INITIAL_DOWNLINK_KBPS: f64 = 2_800.0;
+
+/// In bitrates of a rendition: the downlink that a viewer needs to enter it, and to stay in it. Headers,
+/// parity and signals take 1.2, and the rest lets it finish the keyframe interval if the link halves.
+const ENTRY_HEADROOM: f64 = 1.6;
+const MIN_HEADROOM: f64 = 1.5;
+
+/// A longer delay of a pong is a queue, and not jitter.
+const MIN_QUEUE_DELAY: Duration = millis(60);
+
+/// The lag is rising once it exceeds its usual peak by this much.
+const MIN_LAG_RISE: Duration = millis(120);
+
+/// The usual peak is the lowest among these periods.
+const LAG_PERIOD: Duration = millis(500);
+const LAG_PERIOD_COUNT: usize = 8;
+
+/// With a longer lag, as a part of the play deadline, the link is measured although it shows no queue.
+const LATE_RATIO: f64 = 0.45;
+
+/// The interval between two probes is a third of the time since the last switch, within these bounds.
+const MIN_PROBE_INTERVAL: Duration = millis(2_000);
+const MAX_PROBE_INTERVAL: Duration = millis(8_000);
+
+/// The viewer leaves a rendition in which this many of [`LAG_PERIOD_COUNT`] periods have skipped chunks.
+/// One outage ends in at most two such periods.
+const MAX_ERRORED_PERIOD_COUNT: usize = 4;
+
+/// Call [`Self::poll_action`] on each tick. It outlives the renditions' pipelines.
+pub(crate) struct RateController {
+    /// `None` until the viewer has a catalog with several renditions.
+    ceiling: Option<Ceiling>,
+    downlink_kbps: Option<f64>,
+    datagrams: ArrivalLog,
+    fetches: ArrivalLog,
+    /// The newest first.
+    periods: VecDeque<Period>,
+    skipped_chunk_count: u64,
+    /// Set by a pong that has met a queue, until the next tick.
+    has_queue: bool,
+    probe: Option<Probe>,
+    probe_id: u8,
+    /// The rendition of the last tick, and when that began.
+    current: Option<RenditionIndex>,
+    entered_at: Time,
+    /// When the link last had a backlog.
+    busy_at: Time,
+    fetched_at: Time,
+    probed_at: Time,
+    raised_at: Time,
+    lowered_at: Time,
+    /// The least time from a down-switch to the next probe. It doubles while up-switches fail.
+    hold_duration: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Ceiling {
+    index: RenditionIndex,
+    reason: RenditionReason,
+}
+
+struct Period {
+    started_at: Time,
+    peak_lag: Duration,
+    has_error: bool,
+}
+
+/// The read-only input of one tick.
+#[derive(Clone, Copy)]
+pub(crate) struct PlaybackView<'a> {
+    pub now: Time,
+    pub catalog: &'a Catalog,
+    pub current: RenditionIndex,
+    /// The highest rendition that the user allows.
+    pub limit: RenditionIndex,
+    /// The time since the seal of the oldest incomplete block.
+    pub lag: Duration,
+    /// Of all renditions.
+    pub skipped_chunk_count: u64,
+    pub play_deadline: Duration,
+    /// `None` while the splitter is silent or overloaded.
+    pub round_trip: Option<Duration>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum RateAction {
+    SendPing,
+    RequestPadding(PaddingRequest),
+}
+
+impl RateController {
+    pub fn new() -> Self {
+        Self {
+            ceiling: None,
+            downlink_kbps: None,
+            datagrams: ArrivalLog::new(),
+            fetches: ArrivalLog::new(),
+            periods: VecDeque::new(),
+            skipped_chunk_count: 0,
+            has_queue: false,
+            probe: None,
+            probe_id: 0,
+            current: None,
+            entered_at: Time::MIN,
+            busy_at: Time::MIN,
+            fetched_at: Time::MIN,
+            probed_at: Time::MIN,
+            raised_at: Time::MIN,
+            lowered_at: Time::MIN,
+            hold_duration: MIN_PROBE_INTERVAL,
+        }
+    }
+
+    /// Returns the highest rendition to play, and why no higher one is.
+    pub fn get_ceiling(&self) -> Option<(RenditionIndex, RenditionReason)> {
+        self.ceiling.map(|ceiling| (ceiling.index, ceiling.reason))
+    }
+
+    pub fn get_downlink_kbps(&self) -> Option<u32> {
+        self.downlink_kbps.map(|rate_kbps| rate_kbps as u32)
+    }
+
+    /// Returns the highest bitrate at which a new session is to start.
+    pub fn get_start_kbps(&self) -> u32 {
+        (self.downlink_kbps.unwrap_or(INITIAL_DOWNLINK_KBPS) / ENTRY_HEADROOM) as u32
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.probe.is_some()
+    }
+
+    pub fn record_datagram(&mut self, now: Time, size: usize) {
+        if self.ceiling.is_some() {
+            self.datagrams.record_bytes(now..now, size);
+        }
+    }
+
+    /// A driver passes a response whole, so its bytes count as spread over the time since the last one.
+    pub fn record_fetch(&mut self, now: Time, size: usize) {
+        let started_at = std::mem::replace(&mut self.fetched_at, now).max(now - LAG_PERIOD);
+        self.fetches.record_bytes(started_at..now, size);
+    }
+
+    /// Records how long a pong has waited in the downlink's queue.
+    pub fn record_queue_delay(&mut self, delay: Duration) {
+        self.has_queue |= delay >= MIN_QUEUE_DELAY;
+    }
+
+    pub fn record_padding(&mut self, now: Time, id: u8, sent_at: Time) {
+        if let Some(probe) = &mut self.probe {
+            probe.record_datagram(now, id, sent_at);
+        }
+    }
+
+    pub fn poll_action(&mut self, view: PlaybackView) -> Option<RateAction> {
+        let now = view.now;
+        let ceiling = self.ceiling.get_or_insert(Ceiling {
+            index: view.current,
+            reason: RenditionReason::Downlink,
+        });
+        // The link has not been tested with a higher rendition than the user allows.
+        ceiling.index = ceiling.index.min(view.limit.max(view.current));
+        if self.current.replace(view.current) != Some(view.current) {
+            (self.entered_at, self.busy_at) = (now, now);
+        }
+        let is_lagging = self.record_lag(&view) || view.is_late();
+        let has_queue = std::mem::take(&mut self.has_queue);
+        let round_trip = view.round_trip.unwrap_or_default();
+        if let Some(probe) = self.probe.take_if(|probe| probe.has_ended(now, round_trip)) {
+            self.probed_at = now;
+            let next_kbps = self.apply_probe(&view, probe.compute_result()?)?;
+            return Some(self.start_probe(now, next_kbps));
+        }
+        let [datagram_kbps, fetch_kbps] = [&self.datagrams, &self.fetches].map(|log| {
+            if is_lagging {
+                log.get_peak_kbps(now)
+            } else {
+                0.0
+            }
+        });
+        // Nothing arrives in an outage or a stall of the stream, which no other rendition would end.
+        let is_starved =
+            datagram_kbps + fetch_kbps > view.get_bitrate_kbps(RenditionIndex::LOWEST) / 2.0;
+        // The queue of a probe is the probe's own.
+        let is_full =
+            is_starved && has_queue && self.probe.is_none() && now - self.probed_at > LAG_PERIOD;
+        if is_full {
+            self.busy_at = now;
+            // The bytes of a fetch count only once it is complete, so they give no rate.
+            if fetch_kbps * 2.0 < datagram_kbps {
+                self.apply_capacity(&view, datagram_kbps);
+            } else if view.may_probe()
+                && now - self.probed_at > MIN_PROBE_INTERVAL / 2
+                && self.get_index() >= view.current.max(RenditionIndex(1))
+            {
+                return Some(self.start_probe(now, view.get_bitrate_kbps(view.current)));
+            }
+        }
+        if is_starved && self.is_delivery_failing(&view, is_full) {
+            let index = RenditionIndex(view.current.0.saturating_sub(1));
+            self.lower_ceiling(now, index, RenditionReason::Delivery);
+        }
+        if !view.may_probe() {
+            return None;
+        }
+        match self.select_probe_rate(&view, is_starved) {
+            Some(rate_kbps) => Some(self.start_probe(now, rate_kbps)),
+            None => is_starved.then_some(RateAction::SendPing),
+        }
+    }
+
+    /// Returns whether chunks keep missing their deadline, or are about to. Repeated datagrams can fill a link
+    /// that would carry the rendition.
+    fn is_delivery_failing(&self, view: &PlaybackView, is_full: bool) -> bool {
+        let earlier_lags = self.periods.iter().skip(2).map(|period| period.peak_lag);
+        let is_rising = is_full && view.is_late() && earlier_lags.max() < Some(view.lag);
+        let errored_count = (self.periods.iter().filter(|period| period.has_error)).count();
+        view.now - self.entered_at > view.play_deadline
+            && (is_rising || errored_count >= MAX_ERRORED_PERIOD_COUNT)
+    }
+
+    fn get_index(&self) -> RenditionIndex {
+        (self.ceiling).map_or(RenditionIndex::LOWEST, |ceiling| ceiling.index)
+    }
+
+    /// Returns whether the lag is rising.
+    fn record_lag(&mut self, view: &PlaybackView) -> bool {
+        if (self.periods.front()).is_none_or(|period| view.now - period.started_at >= LAG_PERIOD) {
+            self.periods.truncate(LAG_PERIOD_COUNT - 1);
+            self.periods.push_front(Period {
+                started_at: view.now,
+                peak_lag: Duration::ZERO,
+                has_error: false,
+            });
+        }
+        let previous_count =
+            std::mem::replace(&mut self.skipped_chunk_count, view.skipped_chunk_count);
+        self.periods[0].peak_lag = self.periods[0].peak_lag.max(view.lag);
+        self.periods[0].has_error |= view.skipped_chunk_count > previous_count;
+        let peaks = self.periods.iter().skip(1).map(|period| period.peak_lag);
+        peaks
+            .min()
+            .is_some_and(|usual| view.lag > usual + MIN_LAG_RISE)
+    }
+
+    /// Takes a rate at which the link was full.
+    fn apply_capacity(&mut self, view: &PlaybackView, rate_kbps: f64) {
+        self.downlink_kbps = Some(rate_kbps);
+        let bitrate_kbps = view.get_bitrate_kbps(view.current);
+        if rate_kbps < bitrate_kbps * MIN_HEADROOM || bitrate_kbps == 0.0 {
+            // The viewer must also catch up, before the link falls further.
+            let lag_ratio = view
+                .lag
+                .div_duration_f64(view.play_deadline)
+                .min(LATE_RATIO);
+            let index = view.find_rendition(rate_kbps / (1.0 + 2.0 * lag_ratio));
+            self.lower_ceiling(view.now, index, RenditionReason::Downlink);
+        } else if let Some(ceiling) = &mut self.ceiling
+            && ceiling.reason == RenditionReason::Downlink
+            && rate_kbps >= bitrate_kbps * ENTRY_HEADROOM
+        {
+            // The link has recovered before the keyframe.
+            ceiling.index = ceiling.index.max(view.current);
+        }
+    }
+
+    /// Returns the rate of a longer probe that is to follow at once.
+    fn apply_probe(&mut self, view: &PlaybackView, result: ProbeResult) -> Option<f64> {
+        if !result.is_lower_bound {
+            self.apply_capacity(view, result.rate_kbps);
+        }
+        self.downlink_kbps = Some(result.rate_kbps);
+        let [possible, confirmed] = [result.rate_kbps, result.rate_kbps.min(result.tested_kbps)]
+            .map(|rate_kbps| view.find_rendition(rate_kbps).min(view.limit));
+        let needed_kbps = view.get_bitrate_kbps(view.limit) * ENTRY_HEADROOM;
+        let may_be_faster = result.rate_kbps > result.tested_kbps * 2.0;
+        if self.is_held(view.now) || view.now - self.busy_at < LAG_PERIOD {
+            return None;
+        }
+        if confirmed > self.get_index() {
+            self.raised_at = view.now;
+            self.ceiling = Some(Ceiling {
+                index: confirmed,
+                reason: RenditionReason::Downlink,
+            });
+        }
+        let is_promising = possible > self.get_index() || may_be_faster;
+        let next_kbps = result.rate_kbps.min(needed_kbps);
+        (is_promising && self.get_index() < view.limit && next_kbps > result.tested_kbps)
+            .then_some(next_kbps)
+    }
+
+    fn lower_ceiling(&mut self, now: Time, index: RenditionIndex, reason: RenditionReason) {
+        if index >= self.get_index() {
+            return;
+        }
+        if self.raised_at > self.lowered_at {
+            self.hold_duration = match now - self.raised_at < MAX_PROBE_INTERVAL {
+                true => (self.hold_duration * 2).min(MAX_PROBE_INTERVAL),
+                false => MIN_PROBE_INTERVAL,
+            };
+        }
+        (self.ceiling, self.lowered_at) = (Some(Ceiling { index, reason }), now);
+        (self.periods.iter_mut()).for_each(|period| period.has_error = false);
+    }
+
+    fn is_held(&self, now: Time) -> bool {
+        now - self.lowered_at < self.hold_duration
+    }
+
+    /// Returns the rate to test now, if any.
+    fn select_probe_rate(&self, view: &PlaybackView, is_starved: bool) -> Option<f64> {
+        let is_late = is_starved && view.is_late();
+        let (now, index) = (view.now, self.get_index());
+        let get_needed_kbps = |index| view.get_bitrate_kbps(index) * ENTRY_HEADROOM;
+        // A link that is behind a switch, or still too slow for its rendition, has no room for a probe.
+        if self.probe.is_some()
+            || self.is_held(now)
+            || index != view.current
+            || now - self.busy_at < LAG_PERIOD * (1 + u32::from(is_starved) + u32::from(is_late))
+            || get_needed_kbps(view.limit) == 0.0
+        {
+            return None;
+        }
+        let steady_duration = now - self.lowered_at.max(self.raised_at);
+        let interval = match self.downlink_kbps {
+            None => MIN_PROBE_INTERVAL,
+            Some(_) => (steady_duration / 3).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
+        };
+        if now - self.probed_at < interval {
+            None
+        } else if is_late && index == view.limit {
+            Some(get_needed_kbps(view.current))
+        } else {
+            let rate_kbps = self.downlink_kbps.unwrap_or(INITIAL_DOWNLINK_KBPS);
+            (index < view.limit).then(|| rate_kbps.min(get_needed_kbps(view.limit)))
+        }
+    }
+
+    fn start_probe(&mut self, now: Time, rate_kbps: f64) -> RateAction {
+        self.probe_id = self.probe_id.wrapping_add(1);
+        let probe = self.probe.insert(Probe::new(now, self.probe_id, rate_kbps));
+        RateAction::RequestPadding(probe.request())
+    }
+}
+
+impl PlaybackView<'_> {
+    fn is_late(&self) -> bool {
+        self.lag > self.play_deadline.mul_f64(LATE_RATIO)
+    }
+
+    fn may_probe(&self) -> bool {
+        self.round_trip.is_some()
+    }
+
+    /// Returns 0 in the first seconds of a stream.
+    fn get_bitrate_kbps(&self, index: RenditionIndex) -> f64 {
+        (self.catalog.renditions.get(index)).map_or(0.0, |entry| entry.bitrate_kbps.into())
+    }
+
+    /// Returns the highest rendition to enter on a link of `downlink_kbps`.
+    fn find_rendition(&self, downlink_kbps: f64) -> RenditionIndex {
+        (self.catalog).find_fitting((downlink_kbps / ENTRY_HEADROOM).round() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests;
