@@ -247,11 +247,13 @@ impl Group {
         self.events.push(Vec::new());
         let (session, connection) = (record.session, ConnectionId(index.into()));
         (0..2).for_each(|shard_index| self.insert_member(shard_index, record.clone()));
-        let input = MemberInput::Connected {
+        let input = MemberInput::Connected(Box::new(crate::message::WelcomedMember {
             connection,
             is_resumed: false,
             claimed_stream: None,
-        };
+            probed_path: None,
+            start_block: Default::default(),
+        }));
         self.shards[0].handle_input(now, ShardInput::Member(session, input));
     }
 

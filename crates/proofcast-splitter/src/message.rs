@@ -78,13 +78,7 @@ pub enum ShardInput {
 
 /// What the coordinator has decided or received for one member.
 pub enum MemberInput {
-    /// The member has been sent its welcome on `connection`.
-    Connected {
-        connection: ConnectionId,
-        is_resumed: bool,
-        /// The stream that its join names.
-        claimed_stream: Option<ControlStreamId>,
-    },
+    Connected(Box<WelcomedMember>),
     Disconnected,
     /// For its control stream.
     Notify(Box<Notice>),
@@ -107,6 +101,18 @@ pub enum MemberInput {
     Hosted(MoveArrival),
     /// As [`Self::TakeOver`], for such a member. The answer is [`ShardOutput::MemberResumed`].
     AnnounceHost(Arc<Activation>),
+}
+
+/// A member that has been sent its welcome on `connection`.
+#[derive(Debug)]
+pub struct WelcomedMember {
+    pub connection: ConnectionId,
+    pub is_resumed: bool,
+    /// The stream that its join names.
+    pub claimed_stream: Option<ControlStreamId>,
+    /// Its proof is valid.
+    pub probed_path: Option<proofcast_proto::wire::ProbedPath>,
+    pub start_block: BlockId,
 }
 
 /// Where a member enters another team.
@@ -154,8 +160,7 @@ pub enum ShardOutput {
     Superseded(Box<EpochCertificate>),
     /// From this address, by the member of a lost group that lacks this block and the later ones.
     MoveRequest(Box<(MoveClaim, BlockId)>, SocketAddr),
-    /// The nonce and the source of a [`proofcast_proto::wire::JoinProbe`].
-    JoinProbe(u64, SocketAddr),
+    JoinProbe(proofcast_proto::wire::ProbeRequest, SocketAddr),
     /// Sent on every tick.
     Status(Box<ShardStatus>),
 }

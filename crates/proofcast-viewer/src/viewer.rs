@@ -258,7 +258,7 @@ impl Viewer {
             origin @ Origin::Peer(slot) => {
                 Ok((origin, self.peers.open_datagram(stream, slot, datagram)?))
             }
-            origin @ Origin::Splitter => Ok((origin, self.session.open_datagram(datagram)?)),
+            origin @ Origin::Splitter => Ok((origin, self.session.open_datagram(datagram, bytes)?)),
             Origin::Viewer(..) => Err(DatagramOutcome::Unauthenticated),
         });
         // The first fragment of a datagram is accepted without a message.
@@ -602,6 +602,9 @@ impl Viewer {
                 if let Ok((origin, message)) = self.decode_datagram(&bytes) {
                     self.dispatch_message(now, None, Some(connection), origin, message);
                 }
+            }
+            SessionEvent::EarlyDatagram(source, bytes) => {
+                _ = self.handle_datagram(now, source, &bytes)
             }
             SessionEvent::BanPending { accused, proof } => {
                 self.reporter.complete_accusation(now, accused, proof)

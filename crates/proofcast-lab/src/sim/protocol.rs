@@ -18,6 +18,10 @@ impl Protocol<'_> {
     pub fn handle_datagram(&mut self, now: Time, source: SocketAddr, datagram: &[u8]) {
         let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
+            // The reply to a probe is no authenticated message.
+            _ if proofcast_proto::wire::JoinProbe::parse(datagram).is_some() => {
+                viewer.handle_datagram(now, source, datagram);
+            }
             Some(gate) => gate.handle_datagram(viewer, now, Some(source), datagram),
             None => {
                 if let Ok((origin, message)) = viewer.open_datagram(now, Some(source), datagram) {

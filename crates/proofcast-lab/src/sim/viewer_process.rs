@@ -25,7 +25,7 @@ use crate::random::derive_seed;
 use crate::time::convert_to_seconds;
 
 /// As in the production driver, datagrams wait in the socket for the next timer, except for this
-/// long after a join or a flood.
+/// long after a start, a join or a flood.
 const WAKEUP_DURATION: Duration = Duration::from_secs(2);
 const FLOOD_DATAGRAM_COUNT: usize = 90;
 
@@ -73,7 +73,7 @@ impl<'a> ViewerProcess<'a> {
             clock,
             connections: BTreeMap::new(),
             timer_at: now,
-            wakes_per_datagram_until: Time::MIN,
+            wakes_per_datagram_until: now + WAKEUP_DURATION,
         }
     }
 

@@ -97,6 +97,9 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
     pub fn new(protocol: P, network: N, options: DriverOptions) -> io::Result<Self> {
         let socket = network.bind_socket(options.bind_address, SOCKET_BUFFER_SIZE)?;
         let (update_sender, updates) = mpsc::unbounded_channel();
+        let mut wakeups = WakeupPolicy::new(options.wakes_per_datagram);
+        // The join begins with the reply to a probe.
+        wakeups.record_join(options.clock.now());
         Ok(Self {
             protocol,
             fetcher: Fetcher::new(options.cdn_url),
@@ -104,7 +107,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
             clock: options.clock,
             tls: options.tls,
             pump: DatagramPump::new(socket),
-            wakeups: WakeupPolicy::new(options.wakes_per_datagram),
+            wakeups,
             skips_idle_ticks: false,
             connections: HashMap::new(),
             connection_tasks: JoinSet::new(),

@@ -35,6 +35,7 @@ pub const MAX_SPLITTER_MESSAGE_SIZE: usize = 128 * 1024;
 
 /// From a viewer on a connection. A viewer with UDP holds one only while it joins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is never queued")]
 pub enum ViewerMessage {
     Join(Join),
     /// A datagram, where UDP is blocked or not proven yet.
@@ -208,6 +209,8 @@ pub struct Join {
     pub max_rendition: Option<Box<StreamName>>,
     /// The highest bitrate at which it is to start. `None` accepts all.
     pub max_bitrate_kbps: Option<u32>,
+    /// With it, the viewer gets its neighbors with the welcome.
+    pub probed_path: Option<Box<super::ProbedPath>>,
 }
 
 /// What a viewer that is already watching holds. One without a session sets only `match_number`.
@@ -380,6 +383,7 @@ impl Default for Join {
             is_trial: false,
             max_rendition: None,
             max_bitrate_kbps: None,
+            probed_path: None,
         }
     }
 }

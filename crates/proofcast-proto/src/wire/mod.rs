@@ -32,7 +32,9 @@ pub use datagram::{
 pub use gateway::{
     BrowserMessage, GatewayMessage, IdentityProof, Introduction, MAX_SIGNALLING_SIZE,
 };
-pub use join_probe::JoinProbe;
+pub use join_probe::{
+    AddressProof, GroupKey, JoinProbe, ProbeReply, ProbeRequest, ProbeVerdict, ProbedPath,
+};
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;

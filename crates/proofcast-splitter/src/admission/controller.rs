@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use proofcast_cluster::records::{BanSet, TicketUse, TicketVerifier};
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
+use proofcast_proto::wire::{GroupKey, Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{
     AccountId, MatchNumber, PeerId, RegionName, RenditionIndex, RevocationList, Role, SessionId,
     StreamId, Time, millis,
@@ -16,7 +16,7 @@ use super::connection_table::Connection;
 use super::directory::Directory;
 use super::join_limiter::JoinLimiter;
 use super::member_table::{MemberTable, RelaySource};
-use super::placement::compute_placement_hash;
+use super::placement::{compute_placement_hash, get_group_key};
 use super::shard_lags::ShardLags;
 use super::source_address::{SourceAddress, get_address_prefix};
 use crate::config::SplitterConfig;
@@ -199,7 +199,10 @@ impl AdmissionController {
                 if !(applicant.is_monitor && has_vacancy)
                     && let Some(addresses) = directory.select_other_group(
                         now,
-                        (applicant.region, applicant.placement_hash),
+                        (
+                            applicant.region,
+                            get_group_key(peer_id, applicant.account, applicant.placement_hash),
+                        ),
                         has_vacancy,
                         &request.join.failed_addresses,
                     )
@@ -233,6 +236,32 @@ impl AdmissionController {
             Refusal::RateLimited,
         )?;
         Ok(Decision::Admit(applicant))
+    }
+
+    /// Returns where the newcomer at `source` would be redirected after its handshake, as far as its probe shows that.
+    /// With tickets the account selects the group, so this only spreads the first handshakes over the region.
+    pub fn redirect_probe(
+        &self,
+        key: GroupKey,
+        source: SocketAddr,
+        conditions: JoinConditions,
+    ) -> Option<Vec<SocketAddr>> {
+        let viewer = (self.regions.find_region(source.ip()), key.0.into());
+        let JoinConditions {
+            now,
+            has_vacancy,
+            directory,
+            ..
+        } = conditions;
+        if let Some(addresses) = directory.select_other_group(now, viewer, has_vacancy, &[]) {
+            return Some(addresses);
+        }
+        let Service::Standby { active_index } = conditions.service else {
+            return None;
+        };
+        Some(vec![
+            (conditions.addresses).select_address(active_index?, Some(source))?,
+        ])
     }
 
     /// Returns `None` for a viewer that is no member and lacks valid credentials.

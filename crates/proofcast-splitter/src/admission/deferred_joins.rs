@@ -58,17 +58,22 @@ impl DeferredJoins {
         });
     }
 
-    /// Defers `request` until a liveness check has counted the crashed members of `team_indices`.
+    /// Schedules a liveness check, which counts the crashed members of `team_indices`.
+    pub fn request_check(&mut self, team_indices: Vec<usize>) {
+        // A vacancy in any team admits any viewer, so the first one to wait selects the teams.
+        if self.team_indices.is_empty() {
+            self.team_indices = team_indices;
+        }
+    }
+
+    /// Defers `request` until the group has a vacancy, or a check of `team_indices` has found none.
     pub fn defer_until_checked(
         &mut self,
         now: Time,
         request: JoinRequest,
         team_indices: Vec<usize>,
     ) {
-        // A vacancy in any team admits any viewer, so the first one to wait selects the teams.
-        if self.team_indices.is_empty() {
-            self.team_indices = team_indices;
-        }
+        self.request_check(team_indices);
         // One tick starts the check, and another reports its result.
         let due_at = self.get_next_check_time(now) + TICK_INTERVAL * 2 + LIVENESS_CHECK_DURATION;
         self.joins.push(DeferredJoin {
@@ -76,6 +81,16 @@ impl DeferredJoins {
             due_at,
             awaits_takeover: false,
         });
+    }
+
+    /// Returns the oldest join that waits for a vacancy, which an earlier check may have found.
+    pub fn take_waiting_join(&mut self) -> Option<JoinRequest> {
+        let index = self.joins.iter().position(|join| !join.awaits_takeover)?;
+        let request = self.joins.remove(index).request;
+        if self.joins.iter().all(|join| join.awaits_takeover) {
+            self.team_indices.clear();
+        }
+        Some(request)
     }
 
     /// Returns the teams whose liveness check is to start now.

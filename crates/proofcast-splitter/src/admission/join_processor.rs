@@ -1,14 +1,16 @@
 //! Takes each join from its connection to an admission, a deferral, a redirect or a refusal.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Join, JoinDigest, MAX_FAILED_ADDRESS_COUNT, PlayedPosition, Refusal, Resume, SplitterMessage,
-    ViewerMessage, decode_message,
+    Join, JoinDigest, MAX_FAILED_ADDRESS_COUNT, PlayedPosition, ProbeReply, ProbeRequest,
+    ProbeVerdict, ProbedPath, Refusal, Resume, SplitterMessage, ViewerMessage, decode_message,
 };
 use proofcast_proto::{PROTOCOL_VERSION, PeerId, SessionId, Time};
 
+use super::address_cookies::AddressCookies;
 use super::connection_table::Connection;
 use super::controller::{
     AdmissionController, Applicant, Decision, JoinConditions, JoinRequest, Service,
@@ -27,6 +29,7 @@ use crate::record::{Joiner, MemberRecord};
 
 pub struct JoinProcessor {
     gate: HandshakeGate,
+    cookies: AddressCookies,
     lost_sessions: ExpiringMap<SessionId, PeerId>,
     controller: AdmissionController,
     deferred_joins: DeferredJoins,
@@ -49,13 +52,16 @@ pub struct AcceptedJoin {
     pub session: SessionId,
     pub resume: Option<Box<Resume>>,
     pub played: Option<Box<PlayedPosition>>,
+    /// Set if its proof is valid.
+    pub probed_path: Option<Box<ProbedPath>>,
     /// Set if the welcome needs a signature.
     pub digest: Option<JoinDigest>,
 }
 
 impl JoinProcessor {
-    pub fn new(now: Time, config: &SplitterConfig) -> Self {
+    pub fn new(now: Time, config: &SplitterConfig, seed: &[u8; 32]) -> Self {
         Self {
+            cookies: AddressCookies::new(seed),
             gate: HandshakeGate::new(now, config.limits.uplink_kbps),
             lost_sessions: ExpiringMap::default(),
             controller: AdmissionController::new(config),
@@ -92,9 +98,42 @@ impl JoinProcessor {
             .inspect_err(|_| self.count_refusal(Refusal::Overloaded))
     }
 
-    /// See [`HandshakeGate::answer_probe`].
-    pub fn answer_probe(&mut self, now: Time, address: std::net::IpAddr) -> Option<Duration> {
-        (self.gate.answer_probe(now, address)).inspect(|_| self.count_refusal(Refusal::Overloaded))
+    pub fn answer_probe(
+        &mut self,
+        request: ProbeRequest,
+        source: SocketAddr,
+        conditions: JoinConditions,
+        membership: &Membership,
+    ) -> ProbeReply {
+        let now = conditions.now;
+        let verdict = request.group_key.map_or(ProbeVerdict::Connect, |key| {
+            if let Some(mut addresses) = self.controller.redirect_probe(key, source, conditions) {
+                addresses.truncate(ProbeVerdict::MAX_ADDRESS_COUNT);
+                return ProbeVerdict::Redirect(addresses);
+            }
+            (self.gate.answer_probe(now, source.ip())).map_or(ProbeVerdict::Connect, |delay| {
+                self.count_refusal(Refusal::Overloaded);
+                ProbeVerdict::Retry {
+                    after_ms: u16::try_from(delay.as_millis()).unwrap_or(u16::MAX),
+                }
+            })
+        });
+        // The check for crashed members then runs during the handshake.
+        if request.group_key.is_some()
+            && verdict == ProbeVerdict::Connect
+            && !conditions.has_vacancy
+        {
+            let teams = membership.members().teams();
+            let first_index = request.nonce as usize % teams.len().max(1);
+            let choices = ((first_index..teams.len()).chain(0..first_index))
+                .map(|index| (index, teams[index].member_count()));
+            (self.deferred_joins).request_check(select_checked_teams(choices));
+        }
+        ProbeReply {
+            nonce: request.nonce,
+            proof: self.cookies.issue_proof(now, source),
+            verdict,
+        }
     }
 
     /// A member that has timed out, as in an outage of its network, has priority for one more connection.
@@ -183,7 +222,10 @@ impl JoinProcessor {
             }
         }
         let has_active = service != Service::Standby { active_index: None };
-        let requests = self.deferred_joins.take_due_joins(now, has_active);
+        let mut requests = self.deferred_joins.take_due_joins(now, has_active);
+        if requests.is_empty() && conditions.has_vacancy {
+            requests.extend(self.deferred_joins.take_waiting_join());
+        }
         Vec::from_iter(requests.into_iter().filter_map(|request| {
             membership
                 .connections()
@@ -246,7 +288,12 @@ impl JoinProcessor {
         let (reply, outcome) = match (result, conditions.service) {
             (Ok(session), _) => {
                 let digest = JoinDigest::from_join(&request.join);
-                let Join { resume, played, .. } = request.join;
+                let Join {
+                    resume,
+                    played,
+                    probed_path,
+                    ..
+                } = request.join;
                 // This process may have missed the start of the match that the viewer plays.
                 if let Some(resume) = &resume {
                     membership.raise_match_number(session, resume.match_number);
@@ -258,6 +305,8 @@ impl JoinProcessor {
                         session,
                         resume,
                         played,
+                        probed_path: probed_path
+                            .filter(|path| self.cookies.is_valid(now, path.proof)),
                         digest,
                     })),
                 )

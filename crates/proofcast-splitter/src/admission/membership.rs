@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{
-    AccountSealKey, MatchTimes, MoveTokenKey, Refusal, Resume, SplitterMessage, Welcome,
+    AccountSealKey, MatchTimes, MoveTokenKey, Refusal, SplitterMessage, Welcome,
 };
 use proofcast_proto::{
     AccountId, ConnectionId, MAX_RENDITION_COUNT, MatchNumber, PeerId, RenditionIndex, SessionId,
@@ -31,7 +31,7 @@ use super::directory::Directory;
 use super::member_table::MemberTable;
 use super::monitor_balance::{Coverage, plan_monitor_moves};
 use super::newcomers::Newcomers;
-use super::placement::{Assignment, Placement};
+use super::placement::{Assignment, Placement, get_group_key};
 use super::redirect_limiter::RedirectLimiter;
 use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
 use super::shard_lags::ShardLags;
@@ -39,7 +39,7 @@ use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
 use crate::match_tracker::{EndPhase, MatchState};
-use crate::message::{MemberInput, ShardInput, TeamEntry};
+use crate::message::{MemberInput, ShardInput, TeamEntry, WelcomedMember};
 use crate::outbox::Outbox;
 use crate::record::{AccountLink, Location, MemberRecord, MemberState, PrefixOrdinal};
 use crate::server_message::TeamUpdate;
@@ -375,29 +375,31 @@ impl Membership {
         }
     }
 
-    /// Makes `connection` the member's, and sends `welcome`, which lists the standbys of `standby_version`.
+    /// Makes the connection of `join` the member's, and sends `welcome`, which lists the standbys of `standby_version`.
     pub fn connect_member(
         &mut self,
-        connection: Connection,
+        join: super::AcceptedJoin,
         (welcome, standby_version): (Welcome, AddressVersion),
-        resume: Option<Box<Resume>>,
         outbox: &mut Outbox,
     ) {
-        let session = welcome.session;
+        let (connection, session, start_block) =
+            (join.connection, welcome.session, welcome.start_block);
         self.disconnect_member(session, outbox);
         self.connections.attach_member(connection, session);
         self.notices
             .insert_member(session, connection.transport_address, Some(standby_version));
         outbox.send_control(connection.id, SplitterMessage::Welcome(Box::new(welcome)));
         // A join that is admitted anew names its earlier session.
-        let resume = resume.filter(|resume| resume.session == session);
+        let resume = join.resume.filter(|resume| resume.session == session);
         outbox.update_member(
             session,
-            MemberInput::Connected {
+            MemberInput::Connected(Box::new(WelcomedMember {
                 connection: connection.id,
                 is_resumed: resume.is_some(),
                 claimed_stream: resume.and_then(|resume| resume.control_stream),
-            },
+                probed_path: join.probed_path.map(|path| *path),
+                start_block,
+            })),
         );
     }
 
@@ -513,7 +515,10 @@ impl Membership {
                     && self.random.random_bool(DRAIN_PROBABILITY)
                     && let Some(addresses) = input.directory.select_other_group(
                         now,
-                        (record.region, record.placement_hash),
+                        (
+                            record.region,
+                            get_group_key(record.peer_id, record.account, record.placement_hash),
+                        ),
                         false,
                         &[],
                     )

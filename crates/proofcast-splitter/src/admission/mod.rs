@@ -1,5 +1,6 @@
 //! The control plane for viewers: who may join, which team each is in, and who is banned.
 
+mod address_cookies;
 mod arrivals;
 mod bans;
 mod connection_table;
@@ -37,7 +38,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    MatchTimes, Refusal, RenditionRequest, SplitterMessage, ViewerMessage, Welcome, decode_message,
+    JoinProbe, MatchTimes, ProbeRequest, Refusal, RenditionRequest, SplitterMessage, ViewerMessage,
+    Welcome, decode_message,
 };
 use proofcast_proto::{
     BlockId, Catalog, CertifiedMatchEnd, ConnectionId, PerRendition, Revocation, SessionId, Time,
@@ -171,7 +173,7 @@ impl Admission {
             timers.set_deadline(timer, now);
         }
         Self {
-            joins: JoinProcessor::new(now, config),
+            joins: JoinProcessor::new(now, config, &seed),
             membership: Membership::new(config, seed),
             enforcer: BanEnforcer::new(),
             records: RecordSet::new(config.create_record_config(), process_id),
@@ -399,10 +401,18 @@ impl Admission {
         self.viewer_connected_at
     }
 
-    pub fn answer_probe(&mut self, now: Time, nonce: u64, source: SocketAddr, outbox: &mut Outbox) {
-        let retry_after = self.joins.answer_probe(now, source.ip());
-        let reply = proofcast_proto::wire::JoinProbe::Reply { nonce, retry_after };
-        outbox.send_to_shard(ShardInput::SendDatagram(reply.encode(), source));
+    pub fn answer_probe(
+        &mut self,
+        now: Time,
+        (request, source): (ProbeRequest, SocketAddr),
+        service: Service,
+        outbox: &mut Outbox,
+    ) {
+        let reply = self.process_joins(now, service, |joins, conditions, membership| {
+            joins.answer_probe(request, source, conditions, membership)
+        });
+        let datagram = JoinProbe::Reply(reply).encode();
+        outbox.send_to_shard(ShardInput::SendDatagram(datagram, source));
     }
 
     pub fn request_handshake(&mut self, now: Time, request: HandshakeRequest) -> HandshakeDecision {
@@ -474,10 +484,10 @@ impl Admission {
 
     pub fn send_welcome(&mut self, join: AcceptedJoin, welcome: Welcome, outbox: &mut Outbox) {
         let welcome = (welcome, self.addresses.version());
-        self.membership
-            .connect_member(join.connection, welcome, join.resume, outbox);
+        let session = join.session;
+        self.membership.connect_member(join, welcome, outbox);
         // A deferred join may have missed one since its connection opened.
-        self.notify_revocations(join.session, outbox);
+        self.notify_revocations(session, outbox);
     }
 
     fn notify_revocations(&self, session: SessionId, outbox: &mut Outbox) {

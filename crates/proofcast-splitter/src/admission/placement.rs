@@ -87,21 +87,34 @@ pub fn compute_placement<'a>(
     team_count: usize,
 ) -> Option<(&'a str, usize)> {
     let placement_hash = compute_placement_hash(placement_secret, peer_id, account);
-    let viewer = (regions.find_region(address), placement_hash);
+    let viewer = (
+        regions.find_region(address),
+        get_group_key(peer_id, account, placement_hash),
+    );
     let groups = (group_names.into_iter()).map(|name| (name, regions.get_group_region(name), name));
     let group_name = select_group(placement_secret, viewer, groups)?;
     let team_index = compute_team_index(placement_secret, peer_id, account, team_count);
     Some((group_name, team_index))
 }
 
+/// Returns what selects a viewer's group. Without an account, its probe shows that.
+pub fn get_group_key(peer_id: PeerId, account: Option<AccountId>, placement_hash: u64) -> u64 {
+    account.map_or(
+        proofcast_proto::wire::GroupKey::from_peer_id(peer_id)
+            .0
+            .into(),
+        |_| placement_hash,
+    )
+}
+
 /// Returns the value of the group in which a viewer belongs. `groups` yields names, regions and values.
 pub fn select_group<'a, T>(
     placement_secret: &[u8; 32],
-    (region, placement_hash): (Option<RegionName>, u64),
+    (region, group_key): (Option<RegionName>, u64),
     groups: impl Iterator<Item = (&'a str, Option<RegionName>, T)>,
 ) -> Option<T> {
     let group = groups.max_by_key(|(name, group_region, _)| {
-        let rank = compute_group_rank(placement_secret, placement_hash, name);
+        let rank = compute_group_rank(placement_secret, group_key, name);
         (Affinity::new(region, *group_region), rank)
     });
     group.map(|(.., value)| value)

@@ -1,6 +1,8 @@
 //! Viewers' connections, from the handshake to the welcome, and the upkeep of the teams.
 
-use proofcast_proto::wire::{Notice, SplitterMessage};
+use std::net::SocketAddr;
+
+use proofcast_proto::wire::{Notice, ProbeRequest, SplitterMessage};
 use proofcast_proto::{ConnectionId, Time};
 
 use super::Coordinator;
@@ -33,6 +35,11 @@ impl Coordinator {
         {
             self.complete_join(now, outcome);
         }
+    }
+
+    pub(super) fn answer_probe(&mut self, now: Time, request: ProbeRequest, source: SocketAddr) {
+        let service = self.create_view(now).get_service();
+        (self.admission).answer_probe(now, (request, source), service, &mut self.outbox);
     }
 
     pub(super) fn maintain_audience(&mut self, now: Time) {

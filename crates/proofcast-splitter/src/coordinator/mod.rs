@@ -279,9 +279,7 @@ impl Coordinator {
             ShardOutput::MoveRequest(request, source) => {
                 self.handle_move_request(now, *request, source)
             }
-            ShardOutput::JoinProbe(nonce, source) => {
-                (self.admission).answer_probe(now, nonce, source, &mut self.outbox)
-            }
+            ShardOutput::JoinProbe(request, source) => self.answer_probe(now, request, source),
             ShardOutput::Status(status) => self.handle_shard_status(now, shard_index, *status),
         }
     }

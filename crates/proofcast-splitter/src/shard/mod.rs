@@ -21,6 +21,7 @@ mod session_table;
 mod takeover;
 mod team_table;
 mod transmitter;
+mod welcome;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -32,10 +33,9 @@ use proofcast_proto::wire::{
     Refusal, Signal, SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStreamId, DatagramOutcome, MAX_RENDITION_COUNT, PeerId, PerRendition,
-    Revocation, SessionId, StreamId, Time, TimerTable, millis,
+    ConnectionId, DatagramOutcome, MAX_RENDITION_COUNT, PeerId, PerRendition, Revocation,
+    SessionId, StreamId, Time, TimerTable, millis,
 };
-use rand::Rng;
 
 use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
@@ -53,7 +53,7 @@ use crate::beacon::Beacon;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
-use crate::load_budget::{Cost, LoadBudget};
+use crate::load_budget::LoadBudget;
 use crate::message::{
     MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus, TeamEntry,
 };
@@ -84,6 +84,7 @@ pub struct Shard {
     members: MemberTable,
     certificate_budget: FairBudget,
     probe_budget: TokenBucket,
+    start_budget: TokenBucket,
     media: PerRendition<RenditionMedia>,
     /// The rendition whose blocks pace the probes and the fallback.
     round_rendition: proofcast_proto::RenditionIndex,
@@ -165,6 +166,7 @@ impl Shard {
                 PROBES_PER_SECOND / count as f64,
                 PROBES_PER_SECOND / count as f64,
             ),
+            start_budget: welcome::create_start_budget(),
             hosting: Hosting::new(config),
             link: LinkEstimator::default(),
             budget: LoadBudget::default(),
@@ -251,11 +253,11 @@ impl Shard {
         source: SocketAddr,
         bytes: &[u8],
     ) -> DatagramOutcome {
-        if let Some(JoinProbe::Request { nonce }) = JoinProbe::parse(bytes) {
+        if let Some(JoinProbe::Request(request)) = JoinProbe::parse(bytes) {
             if !self.probe_budget.try_take(now, 1.0) {
                 return DatagramOutcome::RateLimited;
             }
-            push_report(&mut self.outputs, ShardOutput::JoinProbe(nonce, source));
+            push_report(&mut self.outputs, ShardOutput::JoinProbe(request, source));
             return DatagramOutcome::Accepted;
         }
         let Some(beacon) = Beacon::parse(bytes) else {
@@ -375,35 +377,7 @@ impl Shard {
         let Location { team_index, slot } = session.location();
         let team = &mut self.members.teams[team_index];
         match input {
-            MemberInput::Connected {
-                connection,
-                is_resumed,
-                claimed_stream,
-            } => {
-                self.budget.record_spare_usage(Cost::JOIN.packet_count);
-                session.set_connection(Some(connection));
-                team.handle_presence(now, slot, Presence::Connected);
-                let Some(stream_id) = session.select_stream(
-                    claimed_stream,
-                    ControlStreamId(self.members.random.random()),
-                ) else {
-                    return;
-                };
-                // The stream of a takeover is retransmitted at once.
-                session.handle_acknowledgement(now, None);
-                team.reset_roster(slot);
-                if !is_resumed {
-                    self.members.sessions.push_roster(now, id, team, None);
-                }
-                self.members.sessions.schedule_stream(id);
-                self.send_control(
-                    connection,
-                    &SplitterMessage::OpenStream {
-                        id: stream_id,
-                        needs_roster_state: is_resumed,
-                    },
-                );
-            }
+            MemberInput::Connected(member) => self.connect_member(now, id, *member),
             MemberInput::Disconnected => {
                 session.set_connection(None);
                 // Most members that lose their only path have crashed.

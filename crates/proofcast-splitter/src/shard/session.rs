@@ -161,6 +161,11 @@ impl Session {
         self.connection = connection;
     }
 
+    /// Returns whether a ping has proven the member's UDP address to this process.
+    pub fn has_proven_ping(&self) -> bool {
+        self.own_path.is_some()
+    }
+
     pub fn set_own_path(&mut self, address: Option<SocketAddr>) {
         self.own_path = address;
     }
@@ -253,10 +258,14 @@ impl Session {
         path: Option<Path>,
         datagram: &mut Vec<u8>,
     ) -> Option<(Path, Option<Vec<u8>>)> {
-        let udp_path = state
-            .address
+        let tunnel = self.connection.map(Path::Tunnel);
+        // Before the first ping, a segment could overtake the welcome that has its key.
+        let precedes_ping =
+            !self.has_proven_ping() && matches!(message, Message::Signal(Signal::Segment(_)));
+        let udp_path = (state.address)
+            .filter(|_| !precedes_ping || tunnel.is_none())
             .map(|address| Path::Udp(self.own_path.unwrap_or(address)));
-        let path = path.or(udp_path).or(self.connection.map(Path::Tunnel))?;
+        let path = path.or(udp_path).or(tunnel)?;
         self.link.seal(Origin::Splitter, message, datagram);
         let needs_split = state.needs_small_datagrams
             && message.content().is_some()

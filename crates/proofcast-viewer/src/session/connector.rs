@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 
 use super::paths::{MAX_TAKEOVER_DELAY, SplitterPaths};
 use crate::api::ViewerEvent;
-use proofcast_proto::wire::{JoinProbe, MAX_FAILED_ADDRESS_COUNT, Refusal};
+use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, ProbeVerdict, Refusal};
 use proofcast_proto::{Backoff, ConnectionId, Time, millis};
 
 /// A host without power answers nothing, so the next address is tried in parallel after this long.
@@ -72,6 +72,7 @@ pub(super) struct Connector {
     search: Option<Search>,
     /// Whether the viewer has UDP and has never been admitted, so that a probe precedes a connection.
     may_probe: bool,
+    has_probed: bool,
     next_id: ConnectionId,
     events: VecDeque<ViewerEvent>,
 }
@@ -89,7 +90,6 @@ struct Connection {
 #[derive(Clone, Copy)]
 struct Probe {
     address: SocketAddr,
-    nonce: u64,
     connect_at: Time,
 }
 
@@ -140,6 +140,7 @@ impl Connector {
             unanswered_joins: BTreeMap::new(),
             search: None,
             may_probe: false,
+            has_probed: false,
             next_id: ConnectionId(0),
             events: VecDeque::new(),
         };
@@ -384,12 +385,8 @@ impl Connector {
         }
     }
 
-    /// Returns a probe to send, with its destination.
-    pub fn handle_timeout(
-        &mut self,
-        now: Time,
-        random: &mut StdRng,
-    ) -> Option<(JoinProbe, SocketAddr)> {
+    /// Returns the address to probe, if the next attempt waits for that verdict.
+    pub fn handle_timeout(&mut self, now: Time, random: &mut StdRng) -> Option<SocketAddr> {
         let search = self.search.as_mut()?;
         if let Some(probe) = search.probe.take_if(|probe| now >= probe.connect_at) {
             self.events
@@ -441,19 +438,17 @@ impl Connector {
                 if !search.is_urgent {
                     search.next_attempt_at = now + ATTEMPT_INTERVAL;
                 }
-                // A splitter that has invited the viewer has thinned the wave for those that it redirects to.
-                if self.may_probe && (self.next_id == ConnectionId(0) || search.has_met_overload) {
+                if self.may_probe && (!self.has_probed || search.has_met_overload) {
+                    self.has_probed = true;
                     let timeout = match search.has_met_overload {
                         true => MAX_RECOVERY_RETRY_DELAY,
                         false => PROBE_TIMEOUT,
                     };
-                    let nonce = random.random();
                     search.probe = Some(Probe {
                         address,
-                        nonce,
                         connect_at: now + timeout,
                     });
-                    return Some((JoinProbe::Request { nonce }, address));
+                    return Some(address);
                 }
                 self.events
                     .push_back(search.start_attempt(now, address, &mut self.next_id));
@@ -462,23 +457,39 @@ impl Connector {
         None
     }
 
-    /// Takes the reply to a probe. Returns its address if it is a refusal, for [`Self::handle_refusal`].
-    pub fn handle_probe_reply(
+    /// Takes the `verdict` of the splitter at `address`. Returns false unless an attempt was waiting for it.
+    pub fn handle_verdict(
         &mut self,
         now: Time,
-        nonce: u64,
-        is_refusal: bool,
-    ) -> Option<SocketAddr> {
-        let search = self.search.as_mut()?;
-        let probe = search.probe.take_if(|probe| probe.nonce == nonce)?;
-        if is_refusal {
-            search.next_attempt_at = now;
-            return Some(probe.address);
+        address: SocketAddr,
+        verdict: &ProbeVerdict,
+        random: &mut StdRng,
+    ) -> bool {
+        let Some(search) = (self.search.as_mut())
+            .filter(|search| search.probe.is_some_and(|probe| probe.address == address))
+        else {
+            return false;
+        };
+        (search.probe, search.next_attempt_at) = (None, now);
+        match verdict {
+            ProbeVerdict::Connect => {
+                search.next_attempt_at = now + ATTEMPT_INTERVAL;
+                self.events
+                    .push_back(search.start_attempt(now, address, &mut self.next_id));
+            }
+            ProbeVerdict::Retry { after_ms } => {
+                self.handle_refusal(now, address, millis((*after_ms).into()), random)
+            }
+            ProbeVerdict::Redirect(addresses) => {
+                search.follow_redirect(now, Some(address), addresses)
+            }
         }
-        search.next_attempt_at = now + ATTEMPT_INTERVAL;
-        self.events
-            .push_back(search.start_attempt(now, probe.address, &mut self.next_id));
-        None
+        true
+    }
+
+    /// Returns the address of the latest attempt.
+    pub fn find_latest_attempt(&self) -> Option<SocketAddr> {
+        Some(self.search.as_ref()?.attempts.last()?.address)
     }
 
     /// Returns whether to send a join on the connection. Those that are not open yet are closed.
@@ -561,27 +572,8 @@ impl Connector {
         self.unanswered_joins.remove(&id);
         self.events
             .push_back(ViewerEvent::Disconnect { connection: id });
-        let Some(search) = &mut self.search else {
-            return;
-        };
-
-        for address in addresses {
-            (search.failure_times.entry(*address)).or_insert(now + REDIRECT_TIMEOUT);
-        }
-        // Another handshake there would only repeat the redirect.
-        let backoffs = (addresses.iter()).filter_map(|address| search.backoffs.get(address));
-        if let Some(backoff) = backoffs.max_by_key(|backoff| backoff.retry_at()).cloned()
-            && let Some(source) = source.filter(|_| search.is_wide)
-        {
-            search.backoffs.insert(source, backoff);
-        }
-        search.redirect_count += 1;
-        if search.redirect_count <= MAX_REDIRECTS_PER_ROUND {
-            search.queue.retain(|address| !addresses.contains(address));
-            addresses
-                .iter()
-                .rev()
-                .for_each(|address| search.queue.push_front(*address));
+        if let Some(search) = &mut self.search {
+            search.follow_redirect(now, source, addresses);
         }
     }
 
@@ -629,6 +621,28 @@ impl Search {
         ViewerEvent::Connect {
             connection: *last_id,
             address,
+        }
+    }
+
+    /// Continues the round at `addresses`, which `source` has named.
+    fn follow_redirect(&mut self, now: Time, source: Option<SocketAddr>, addresses: &[SocketAddr]) {
+        for address in addresses {
+            (self.failure_times.entry(*address)).or_insert(now + REDIRECT_TIMEOUT);
+        }
+        // Another handshake there would only repeat the redirect.
+        let backoffs = (addresses.iter()).filter_map(|address| self.backoffs.get(address));
+        if let Some(backoff) = backoffs.max_by_key(|backoff| backoff.retry_at()).cloned()
+            && let Some(source) = source.filter(|_| self.is_wide)
+        {
+            self.backoffs.insert(source, backoff);
+        }
+        self.redirect_count += 1;
+        if self.redirect_count <= MAX_REDIRECTS_PER_ROUND {
+            self.queue.retain(|address| !addresses.contains(address));
+            addresses
+                .iter()
+                .rev()
+                .for_each(|address| self.queue.push_front(*address));
         }
     }
 

@@ -46,6 +46,8 @@ pub(crate) enum SessionEvent {
     DownlinkSample(Duration),
     /// A datagram from a connection, not authenticated yet.
     TunneledDatagram(proofcast_proto::ConnectionId, Bytes),
+    /// It has arrived from this address before the welcome.
+    EarlyDatagram(std::net::SocketAddr, Bytes),
     /// The splitter has attested an accusation, and the ban is not durable yet.
     BanPending {
         accused: PeerId,

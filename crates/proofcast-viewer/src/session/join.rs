@@ -4,9 +4,10 @@ use super::{ResumeState, SplitterPaths, SplitterSession};
 use crate::api::ViewerEvent;
 use crate::messages::StreamUpdate;
 use proofcast_proto::wire::{
-    Join, JoinProbe, Refusal, Resume, SplitterMessage, ViewerMessage, encode_message,
+    Join, JoinProbe, ProbeVerdict, Refusal, Resume, SplitterMessage, ViewerMessage, encode_message,
 };
 use proofcast_proto::{ConnectionId, PROTOCOL_VERSION, Time};
+use rand::Rng;
 use rand::rngs::StdRng;
 use std::net::SocketAddr;
 
@@ -70,6 +71,9 @@ impl SplitterSession {
             max_rendition: self.switch.max_name.map(Box::new),
             is_move_only: self.connector.is_move_only(connection),
             is_trial: self.connector.is_trial(connection),
+            probed_path: (self.connector.find_attempt_address(connection))
+                .and_then(|address| self.join_prober.as_ref()?.find_path(address))
+                .map(Box::new),
         };
         if let Some(verifier) = &mut self.welcome_verifier {
             verifier.retain_joins(|connection| self.connector.is_joining(connection));
@@ -110,22 +114,45 @@ impl SplitterSession {
 
     /// Opens the connections that are due, and closes the attempts that have timed out.
     pub fn advance_search(&mut self, now: Time, random: &mut StdRng) {
-        if let Some((probe, address)) = self.connector.handle_timeout(now, random) {
-            self.push_event(super::SessionEvent::Datagram(probe.encode(), address));
+        if let Some(address) = self.connector.handle_timeout(now, random) {
+            self.send_probe(address, true, random);
         }
     }
 
     /// Returns whether `bytes` are the reply to a probe.
     pub fn handle_probe_reply(&mut self, now: Time, bytes: &[u8], random: &mut StdRng) -> bool {
-        let Some(JoinProbe::Reply { nonce, retry_after }) = JoinProbe::parse(bytes) else {
+        let Some(JoinProbe::Reply(reply)) = JoinProbe::parse(bytes) else {
             return false;
         };
-        let refused = (self.connector).handle_probe_reply(now, nonce, retry_after.is_some());
-        if let Some((address, retry_after)) = refused.zip(retry_after) {
-            (self.connector).handle_refusal(now, address, retry_after, random);
+        let Some(source) = (self.join_prober.as_mut())
+            .and_then(|prober| prober.handle_reply(&reply))
+            .filter(|source| (self.connector).handle_verdict(now, *source, &reply.verdict, random))
+        else {
+            return true;
+        };
+        if let ProbeVerdict::Retry { .. } = reply.verdict {
             self.notify_driver(ViewerEvent::Refused(Refusal::Overloaded));
+            return true;
+        }
+        self.advance_search(now, random);
+        // The handshake leaves the time for a second probe: for the proof after a redirect, and
+        // because two splitters together reveal a symmetric NAT.
+        let second_address = (self.connector.find_latest_attempt()).and_then(|attempt| {
+            let link_addresses = self.connector.link_addresses().iter().copied();
+            (std::iter::once(attempt).chain(link_addresses))
+                .find(|other| *other != source && other.is_ipv6() == attempt.is_ipv6())
+        });
+        if let Some(address) = second_address {
+            self.send_probe(address, false, random);
         }
         true
+    }
+
+    fn send_probe(&mut self, address: SocketAddr, needs_verdict: bool, random: &mut StdRng) {
+        if let Some(prober) = &mut self.join_prober {
+            let datagram = prober.create_probe(address, random.random(), needs_verdict);
+            self.push_event(super::SessionEvent::Datagram(datagram, address));
+        }
     }
 
     pub(super) fn handle_join_reply(

@@ -8,6 +8,7 @@ mod epoch_follower;
 mod events;
 mod generation_follower;
 mod join;
+mod join_prober;
 mod liveness;
 mod media_connections;
 mod mtu_probe;
@@ -28,7 +29,7 @@ use std::net::SocketAddr;
 
 use rand::rngs::StdRng;
 
-use proofcast_proto::wire::{Datagram, Message, Signal, SplitterMessage, decode_message};
+use proofcast_proto::wire::{Datagram, GroupKey, Message, Signal, SplitterMessage, decode_message};
 use proofcast_proto::{
     Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, StreamId, Time,
 };
@@ -43,6 +44,7 @@ use control_channel::ControlChannel;
 use epoch_follower::EpochFollower;
 pub(crate) use events::{ResumeState, SessionEvent};
 use generation_follower::GenerationFollower;
+use join_prober::JoinProber;
 use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
 use played_match::PlayedMatch;
@@ -63,6 +65,8 @@ pub(crate) struct SplitterSession {
     max_peer_count: Option<u16>,
     uses_udp: bool,
     connector: Connector,
+    /// `None` without UDP, and once the viewer has been admitted.
+    join_prober: Option<Box<JoinProber>>,
     media_connections: MediaConnections,
     service: ServiceState,
     /// `None` before the first admission and after the session has stopped.
@@ -93,15 +97,19 @@ enum StopReason {
 
 impl SplitterSession {
     pub fn new(now: Time, config: &ViewerConfig) -> Self {
+        // A monitor belongs in any group with a vacancy, which a probe does not tell.
+        let may_probe = config.probes_before_join
+            && config.peer_transport == PeerTransport::Udp
+            && config.monitor_credential.is_none();
+        let group_key = GroupKey::from_peer_id(config.identity.public_key());
         Self {
             monitor_credential: config.monitor_credential.clone(),
             ticket: config.ticket.clone(),
             ticket_renewal: TicketRenewal::default(),
             welcome_verifier: None,
             connection_keys: Vec::new(),
-            connector: Connector::new(now, config.splitters.clone()).with_probes(
-                config.probes_before_join && config.peer_transport == PeerTransport::Udp,
-            ),
+            connector: Connector::new(now, config.splitters.clone()).with_probes(may_probe),
+            join_prober: may_probe.then(|| Box::new(JoinProber::new(group_key))),
             max_peer_count: config
                 .max_peer_count
                 .and_then(|count| count.try_into().ok()),
@@ -253,7 +261,16 @@ impl SplitterSession {
         }
     }
 
-    pub fn open_datagram(&mut self, datagram: Datagram) -> Result<Message, DatagramOutcome> {
+    /// `datagram` is parsed from `bytes`.
+    pub fn open_datagram(
+        &mut self,
+        datagram: Datagram,
+        bytes: &[u8],
+    ) -> Result<Message, DatagramOutcome> {
+        if let Some(prober) = &mut self.join_prober {
+            prober.hold_datagram(bytes);
+            return Err(DatagramOutcome::Ignored);
+        }
         let paths = (self.paths.as_mut()).ok_or(DatagramOutcome::Unauthenticated)?;
         paths.open_datagram(self.follower.stream(), datagram)
     }

@@ -149,6 +149,10 @@ impl SplitterSession {
         self.team_move.region = welcome.region;
         self.team_move.follow_splitter(now, address, paths);
         paths.handle_welcome(now, address, welcome);
+        let prober = (self.join_prober.take()).filter(|prober| prober.find_path(address).is_some());
+        if prober.is_some() {
+            paths.record_address_proof();
+        }
         self.prober = AddressProber::new(welcome.standbys.len());
         self.generations.follow_generation(&welcome.generation);
         self.switch.record_answer(now);
@@ -163,6 +167,10 @@ impl SplitterSession {
         self.notify_driver(ViewerEvent::Joined { splitter: address });
         let events = self.follower.follow_welcome(now, welcome, accepted);
         self.push_events(events);
+        let datagrams = prober
+            .into_iter()
+            .flat_map(|prober| prober.into_early_datagrams());
+        self.push_events(datagrams.map(|bytes| SessionEvent::EarlyDatagram(address, bytes)));
     }
 
     /// Leaves the session that `welcome` has created, which its splitter would count as a viewer.

@@ -244,7 +244,7 @@ impl Directory {
             })
     }
 
-    /// Returns the addresses of the group for a viewer's region and placement hash, unless it is this one.
+    /// Returns the addresses of the group for a viewer's region and group key, unless it is this one.
     /// `has_vacancy` says whether this group takes part. No group with one of `failed_addresses` does,
     /// because only the viewer knows whether it reaches a group.
     pub fn select_other_group(

@@ -115,32 +115,29 @@ fn urgent_search_keeps_its_retry_delay_when_connections_fail_at_once() {
 }
 
 #[test]
-fn probe_precedes_the_first_connection_until_its_reply_or_its_timeout() {
-    let address = ([192, 0, 2, 1], 1).into();
-    for (reply, expected_connect_ms) in [
-        (Some(false), Some(40)),
-        (None, Some(150)),
-        (Some(true), None),
+fn probe_precedes_the_first_connection_until_its_verdict_or_its_timeout() {
+    let [probed, other]: [SocketAddr; 2] = [1, 2].map(|port| ([192, 0, 2, 1], port).into());
+    for (verdict, expected) in [
+        (Some(ProbeVerdict::Connect), Some((40, probed))),
+        (Some(ProbeVerdict::Redirect(vec![other])), Some((40, other))),
+        (None, Some((150, probed))),
+        (Some(ProbeVerdict::Retry { after_ms: 1_000 }), None),
     ] {
-        let mut connector = Connector::new(Time::ZERO, vec![address]).with_probes(true);
+        let mut connector = Connector::new(Time::ZERO, vec![probed]).with_probes(true);
         let random = &mut create_random(1);
-        let Some((JoinProbe::Request { nonce }, _)) = connector.handle_timeout(Time::ZERO, random)
-        else {
-            panic!("the first attempt has no probe");
-        };
-        let connect_ms = (10..=500).step_by(10).find(|time_ms| {
-            let now = Time::ZERO + millis(*time_ms);
-            assert_eq!(connector.handle_probe_reply(now, !nonce, true), None);
-            if let Some(is_refusal) = reply.filter(|_| *time_ms == 40)
-                && connector
-                    .handle_probe_reply(now, nonce, is_refusal)
-                    .is_some()
-            {
-                connector.handle_refusal(now, address, millis(1_000), random);
+        assert_eq!(connector.handle_timeout(Time::ZERO, random), Some(probed));
+        let connect = (10..=500).step_by(10).find_map(|time_ms| {
+            let now = Time::ZERO + millis(time_ms);
+            assert!(!connector.handle_verdict(now, other, &ProbeVerdict::Connect, random));
+            if let Some(verdict) = verdict.as_ref().filter(|_| time_ms == 40) {
+                assert!(connector.handle_verdict(now, probed, verdict, random));
             }
             connector.handle_timeout(now, random);
-            matches!(connector.poll_event(), Some(ViewerEvent::Connect { .. }))
+            match connector.poll_event()? {
+                ViewerEvent::Connect { address, .. } => Some((time_ms, address)),
+                _ => None,
+            }
         });
-        assert_eq!(connect_ms, expected_connect_ms);
+        assert_eq!(connect, expected);
     }
 }

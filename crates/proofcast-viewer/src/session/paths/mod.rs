@@ -232,6 +232,11 @@ impl SplitterPaths {
         (self.route, self.match_number) = (welcome.route, welcome.match_number);
     }
 
+    /// Records that the join has proven the viewer's address, so that requests need not wait for a pong.
+    pub fn record_address_proof(&mut self) {
+        self.is_address_proven = true;
+    }
+
     /// The match under which the splitter lists the session.
     pub fn match_number(&self) -> MatchNumber {
         self.match_number
