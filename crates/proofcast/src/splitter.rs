@@ -20,10 +20,6 @@ use crate::rendition_arguments::FeedArguments;
 use crate::runtime::{block_on, listen_for_shutdown};
 use crate::stream_arguments::StreamArguments;
 
-/// A join costs these threads about 0.3 ms, so they carry 10,000 a second twice over.
-const MAX_CONNECTION_THREAD_COUNT: usize = 6;
-/// With 400 teams, each of this many shards announces a takeover within about 100 ms.
-const MAX_DEFAULT_SHARD_COUNT: usize = 16;
 /// A shard's socket, and the poller, waker and signal pipe of its runtime, with their duplicates.
 const DESCRIPTORS_PER_SHARD: u64 = 6;
 /// The listeners, the input, the store and the spool take about 24; the rest is for connections.
@@ -62,10 +58,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         descriptor_limit >= required_limit,
         "the limit on open files is {descriptor_limit}, but shard_count = {shard_count} needs at least {required_limit}; raise it with `ulimit -n` or LimitNOFILE"
     );
-    let mut runtimes = vec![create_runtime(
-        "connections",
-        core_count.min(MAX_CONNECTION_THREAD_COUNT),
-    )?];
+    let mut runtimes = vec![create_runtime("connections", core_count)?];
     for index in 0..shard_count {
         runtimes.push(create_runtime(&format!("shard-{index}"), 1)?);
     }
@@ -79,7 +72,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 /// Only Linux can steer datagrams to several sockets of one port.
 fn select_shard_count(core_count: usize, descriptor_limit: u64) -> usize {
     let max_count = if cfg!(target_os = "linux") {
-        MAX_DEFAULT_SHARD_COUNT
+        proofcast_splitter::MAX_SHARD_COUNT as usize
     } else {
         1
     };
@@ -236,7 +229,7 @@ mod tests {
         for (core_count, descriptor_limit, expected) in [
             (1, u64::MAX, 1),
             (12, 1_024, 4),
-            (64, 1_024, 16),
+            (64, 1_024, 32),
             (64, 64, 2),
             (64, 10, 1),
         ] {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{BlockId, Content, ContentKind, Epoch, Time};
 
+use super::bulletins::SharedBulletins;
 use super::report::{Failover, LoadCounts, LoadReport, Percentiles, convert_to_ms};
 use crate::sync::lock_mutex;
 
@@ -18,6 +19,8 @@ pub struct Measurements {
     totals: Mutex<Totals>,
     /// By team index: the first and the latest relay turn of each epoch.
     turn_spans: Vec<Mutex<BTreeMap<Epoch, (Time, Time)>>>,
+    /// By team index.
+    bulletins: Vec<Mutex<SharedBulletins>>,
     newest_block: AtomicU64,
     media_byte_count: AtomicU64,
     control_byte_count: AtomicU64,
@@ -36,10 +39,15 @@ impl Measurements {
         Self {
             totals: Mutex::default(),
             turn_spans: (0..team_count).map(|_| Mutex::default()).collect(),
+            bulletins: (0..team_count).map(|_| Mutex::default()).collect(),
             newest_block: AtomicU64::new(0),
             media_byte_count: AtomicU64::new(0),
             control_byte_count: AtomicU64::new(0),
         }
+    }
+
+    pub fn get_bulletins(&self, team_index: usize) -> &Mutex<SharedBulletins> {
+        &self.bulletins[team_index]
     }
 
     pub fn record_join_attempt(&self) {

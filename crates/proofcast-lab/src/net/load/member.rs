@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use proofcast_proto::wire::{
     Acceptance, BlockSignal, Datagram, Link, MIN_PING_INTERVAL, MemberMessage, Message, Notice,
-    Origin, Ping, PlaybackReport, Pong, RECEIPT_INTERVAL, Refusal, Resume, Signal, Takeover,
-    Welcome, decode_message, encode_message,
+    Origin, PathReport, Ping, PlaybackReport, Pong, RECEIPT_INTERVAL, Refusal, Resume, Signal,
+    Takeover, Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
     ContentSet, ControlKey, ControlStream, ControlStreamId, MatchNumber, Route, Segment, SessionId,
@@ -53,6 +53,8 @@ pub struct LoadMember {
     /// Whether an offer has arrived since the last pong of the active splitter.
     is_offered: bool,
     is_path_complete: bool,
+    /// From all splitters.
+    received_byte_count: u32,
 
     timers: TimerTable<Timer>,
     signals: VecDeque<(SocketAddr, Signal)>,
@@ -106,6 +108,7 @@ impl LoadMember {
             pong_awaited_since: None,
             is_offered: false,
             is_path_complete: false,
+            received_byte_count: 0,
 
             timers,
             signals: VecDeque::new(),
@@ -164,6 +167,7 @@ impl LoadMember {
         bytes: &[u8],
     ) -> Option<Refusal> {
         let datagram = Datagram::parse(self.stream_id, bytes).ok()?;
+        self.received_byte_count = self.received_byte_count.wrapping_add(bytes.len() as u32);
         match self.link.open(self.stream_id, datagram).ok()? {
             Message::Signal(Signal::Removed { refusal, .. }) => {
                 self.is_path_complete = false;
@@ -253,7 +257,9 @@ impl LoadMember {
                 acknowledgement,
                 is_padded,
                 needs_padded_reply: is_padded,
-                mesh_position: self.roster.position(),
+                mesh_position: self
+                    .roster
+                    .advance_position(self.measurements.get_bulletins(self.team_index)),
                 ..self.ping
             }),
         ))
@@ -278,7 +284,10 @@ impl LoadMember {
         let needs_roster_state = self.timers.poll_expired(Timer::RosterState, now);
         let stream = self.stream.as_mut()?;
         if needs_roster_state {
-            let message = encode_message(&MemberMessage::RosterState(self.roster.state().clone()));
+            let state = self
+                .roster
+                .create_state(self.measurements.get_bulletins(self.team_index));
+            let message = encode_message(&MemberMessage::RosterState(state));
             stream.push_message(
                 now,
                 &message,
@@ -294,6 +303,14 @@ impl LoadMember {
             Signal::Segment(segment) => {
                 self.measurements.record_control(byte_count);
                 self.handle_segment(now, source, segment)
+            }
+            Signal::PathProbe { sent_at } => {
+                let report = PathReport {
+                    probe_sent_at: sent_at,
+                    received_at: now,
+                    byte_count: self.received_byte_count,
+                };
+                (self.signals).push_back((self.paths[0].address, Signal::PathReport(report)));
             }
             Signal::PingRequest => self.paths[0].next_ping_at = now,
             Signal::Offer => {
@@ -368,7 +385,9 @@ impl LoadMember {
                 }
                 Notice::Route(route) => self.route = route,
                 Notice::Roster(update) => self.roster.apply_update(update),
-                Notice::Mesh(notice) => self.roster.apply_mesh_notice(notice),
+                Notice::Mesh(notice) => self
+                    .roster
+                    .apply_mesh_notice(notice, self.measurements.get_bulletins(self.team_index)),
                 _ => {}
             }
         }

@@ -1,5 +1,6 @@
 //! Load test of a splitter: light viewers, 200,000 and more in one process.
 
+mod bulletins;
 mod identities;
 mod join;
 mod measurements;

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use proofcast_node::Clock;
 use proofcast_node::tls::TlsClient;
-use proofcast_proto::wire::{Join, Refusal, SplitterMessage, ViewerMessage, encode_message};
+use proofcast_proto::wire::{GroupKey, Join, JoinProbe, ProbeReply, Refusal, SplitterMessage};
 use proofcast_proto::{SecretKey, StreamId, Time};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
-use super::join::JoinTask;
+use super::join::{JoinTask, Prober};
 use super::measurements::Measurements;
 use super::member::LoadMember;
 use super::socket::ViewerSocket;
@@ -23,6 +24,7 @@ pub struct LoadViewer {
     inbox_sender: UnboundedSender<Input>,
     member: Option<LoadMember>,
     join_task: Option<AbortHandle>,
+    probe_replies: watch::Sender<Option<ProbeReply>>,
     /// Set until the splitter has accepted the viewer's first address proof.
     join_started_at: Option<Time>,
 }
@@ -55,6 +57,7 @@ impl LoadViewer {
             inbox_sender,
             member: None,
             join_task: None,
+            probe_replies: watch::Sender::new(None),
             join_started_at: Some(options.clock.now()),
             options,
         }
@@ -74,19 +77,21 @@ impl LoadViewer {
             if std::mem::replace(&mut timer_at, deadline) != deadline && deadline != Time::MAX {
                 timer.as_mut().reset(Instant::now() + (deadline - now));
             }
-            tokio::select! {
-                            biased;
-                            Some(input) = self.inbox.recv() => {
-                                if let Some(refusal) = self.handle_input(input) {
-                                    self.options.measurements.record_refusal(refusal);
-                                    // Identities are unique, so only its own earlier attempt can be replaced.
-            if refusal.is_permanent() && refusal != Refusal::Replaced {
-                                        return refusal;
-                                    }
-                                }
-                            }
-                            () = &mut timer, if deadline != Time::MAX => timer_at = Time::MAX,
-                        }
+            let input = tokio::select! {
+                biased;
+                input = self.inbox.recv() => input,
+                () = &mut timer, if deadline != Time::MAX => {
+                    timer_at = Time::MAX;
+                    None
+                }
+            };
+            if let Some(refusal) = input.and_then(|input| self.handle_input(input)) {
+                self.options.measurements.record_refusal(refusal);
+                // Identities are unique, so only its own earlier attempt can be replaced.
+                if refusal.is_permanent() && refusal != Refusal::Replaced {
+                    return refusal;
+                }
+            }
         }
     }
 
@@ -105,6 +110,10 @@ impl LoadViewer {
         } = self.options;
         let (source, message) = match input {
             Input::Datagram(source, bytes) => {
+                if let Some(JoinProbe::Reply(reply)) = JoinProbe::parse(&bytes) {
+                    self.probe_replies.send_replace(Some(reply));
+                    return None;
+                }
                 return (self.member.as_mut()?).handle_datagram(clock.now(), source, &bytes);
             }
             Input::Message(source, message) => (source, *message),
@@ -158,10 +167,15 @@ impl LoadViewer {
                     .with_session(self.member.as_ref().map(LoadMember::session)),
                 source_ip: options.source_ip,
                 splitters: options.splitters.clone(),
-                message: encode_message(&ViewerMessage::Join(Join {
+                prober: resume.is_none().then(|| Prober {
+                    socket: options.socket.clone(),
+                    group_key: GroupKey::from_peer_id(options.identity.public_key()),
+                    replies: self.probe_replies.subscribe(),
+                }),
+                join: Join {
                     resume,
                     ..(*options.join).clone()
-                })),
+                },
                 inbox: self.inbox_sender.clone(),
             };
             self.join_task = Some(tokio::spawn(task.run()).abort_handle());
