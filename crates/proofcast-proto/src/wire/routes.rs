@@ -1,9 +1,10 @@
 //! What neighbors tell each other so that stripes are pushed. A stripe is all that one member relays,
 //! and has the slot of that relay as its number.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::{Slot, iterate_mask};
 
 /// It replaces the sender's previous one, except for an `offer` of `None`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub struct StripeSet(Vec<u8>);
 
 /// Four bits for each stripe: the sum of the costs of the members that forward it, the sender included.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DistanceVector(Vec<u8>);
+pub struct DistanceVector(Bytes);
 
 impl RouteSignal {
     pub(super) fn estimate_size(&self) -> usize {
@@ -37,6 +38,7 @@ impl RouteSignal {
 }
 
 impl StripeSet {
+    #[inline]
     pub fn contains(&self, stripe: Slot) -> bool {
         let index = usize::from(stripe.0);
         (self.0.get(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 != 0)
@@ -46,21 +48,42 @@ impl StripeSet {
         self.0.is_empty()
     }
 
+    pub fn count_stripes(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    pub fn insert_stripe(&mut self, stripe: Slot) {
+        let index = usize::from(stripe.0);
+        if index / 8 >= self.0.len() {
+            self.0.resize(index / 8 + 1, 0);
+        }
+        self.0[index / 8] |= 1 << (index % 8);
+    }
+
     /// Yields the stripes in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
-        let bit_count = u16::try_from(self.0.len() * 8).unwrap_or(u16::MAX);
-        (0..bit_count).map(Slot).filter(|slot| self.contains(*slot))
+        let first_slots = (0..=u16::MAX).step_by(8);
+        (self.0.iter().zip(first_slots)).flat_map(|(byte, first)| {
+            iterate_mask((*byte).into()).map(move |index| Slot(first + index as u16))
+        })
+    }
+
+    /// Returns the first `max_count` stripes.
+    pub fn take_prefix(&self, max_count: usize) -> Self {
+        match self.count_stripes() <= max_count {
+            true => self.clone(),
+            false => self.iter().take(max_count).collect(),
+        }
     }
 }
 
 impl FromIterator<Slot> for StripeSet {
     fn from_iter<T: IntoIterator<Item = Slot>>(stripes: T) -> Self {
-        let mut bytes = Vec::new();
-        for index in stripes.into_iter().map(|slot| usize::from(slot.0)) {
-            bytes.resize(bytes.len().max(index / 8 + 1), 0);
-            bytes[index / 8] |= 1 << (index % 8);
-        }
-        Self(bytes)
+        let mut set = Self::default();
+        stripes
+            .into_iter()
+            .for_each(|stripe| set.insert_stripe(stripe));
+        set
     }
 }
 
@@ -68,7 +91,18 @@ impl DistanceVector {
     /// A longer route counts as none, which ends a routing loop.
     pub const MAX_DISTANCE: u8 = 15;
 
+    /// Returns a vector that has a route, of no particular distance, wherever one of `vectors` has one.
+    pub fn merge_routes<'a>(vectors: impl Iterator<Item = &'a Self>) -> Self {
+        let mut bytes = Vec::new();
+        for vector in vectors {
+            bytes.resize(bytes.len().max(vector.0.len()), 0);
+            (bytes.iter_mut().zip(&vector.0[..])).for_each(|(merged, byte)| *merged |= byte);
+        }
+        Self(bytes.into())
+    }
+
     /// Returns `None` if the sender has no route. A distance is at least 1.
+    #[inline]
     pub fn get_distance(&self, stripe: Slot) -> Option<u8> {
         let index = usize::from(stripe.0);
         Some(self.0.get(index / 2)? >> (index % 2 * 4) & 0xf).filter(|distance| *distance > 0)

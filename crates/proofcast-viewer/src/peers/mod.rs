@@ -25,7 +25,8 @@ use crate::api::{PeerTransport, ViewerConfig, ViewerEvent, get_channel_address};
 use crate::messages::{OutgoingSignal, Recipient};
 use crate::sealing::SealedDatagram;
 use index::PeerIndex;
-use peer::{KEEPALIVE_INTERVAL, Peer, SETTLING_TIME};
+pub(crate) use peer::Peer;
+use peer::{KEEPALIVE_INTERVAL, SETTLING_TIME};
 pub(crate) use roster::{Roster, RosterEffects};
 
 /// Reaches a team of 500 in half a second.

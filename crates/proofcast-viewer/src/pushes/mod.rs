@@ -6,13 +6,11 @@
 mod neighbor;
 mod selection;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{
-    CHUNK_WIRE_SIZE, DistanceVector, RouteSignal, Signal, StripeOffer, StripeSet,
-};
+use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DistanceVector, RouteSignal, Signal, StripeOffer};
 use proofcast_proto::{Slot, Time, millis};
 
 use crate::messages::{OutgoingSignal, Recipient};
@@ -53,7 +51,7 @@ const STRIPE_BURST: u64 = 12;
 
 /// Holds the viewer's subscriptions at its suppliers, and those of its neighbors at the viewer.
 pub(crate) struct PushRouter {
-    neighbors: BTreeMap<Slot, Neighbor>,
+    neighbors: LiteMap<Slot, Neighbor>,
     routes: RouteTable,
     team: TeamSize,
     round_trip: Duration,
@@ -94,7 +92,7 @@ pub(crate) struct RouteView<'a> {
 impl PushRouter {
     pub fn new() -> Self {
         Self {
-            neighbors: BTreeMap::new(),
+            neighbors: LiteMap::new(),
             routes: RouteTable::default(),
             team: TeamSize::default(),
             round_trip: Duration::ZERO,
@@ -132,7 +130,7 @@ impl PushRouter {
     /// Records a chunk that arrived unasked from `sender` in time, or with `None` by request.
     pub fn record_chunk(&mut self, now: Time, sender: Option<Slot>) {
         let route_count = self.routes.route_count().max(1) as f64;
-        for (slot, neighbor) in &mut self.neighbors {
+        for (slot, neighbor) in self.neighbors.iter_mut() {
             self.needs_selection |=
                 neighbor.record_chunk(now, route_count, self.round_trip, sender == Some(*slot));
         }
@@ -198,12 +196,15 @@ impl PushRouter {
         self.round_trip = view.round_trip;
         self.paid_until.resize(view.team.slot_count.into(), 0);
         let slots = Vec::from_iter(view.peers.list_reachable_neighbors());
-        self.neighbors.retain(|slot, neighbor| {
-            self.needs_selection |= neighbor.expire_signal(expired_before) || !slots.contains(slot);
-            slots.contains(slot)
-        });
-        for slot in slots {
-            self.needs_selection |= self.neighbors.entry(slot).or_default().is_new();
+        if !self.neighbors.keys().eq(&slots) {
+            self.needs_selection = true;
+            self.neighbors.retain(|slot, _| slots.contains(slot));
+            for slot in slots {
+                self.neighbors.entry(slot).or_default();
+            }
+        }
+        for (_, neighbor) in self.neighbors.iter_mut() {
+            self.needs_selection |= neighbor.expire_signal(expired_before) | neighbor.is_new();
         }
     }
 
@@ -228,30 +229,27 @@ impl PushRouter {
         let quota_ratio = (stream_count * 100.0 / total_quota).min(1.0);
         let own_cost =
             1 + u8::from(stream_count < MIN_FAST_STREAM_COUNT) + u8::from(view.lacks_cpu);
-        let distances = self.routes.list_routes().map(|(_, route)| match route {
-            Route::None => None,
-            Route::Burst => Some(own_cost),
-            Route::Subscription { distance, .. } => Some(distance + own_cost),
-        });
-        let distances: DistanceVector = distances.collect();
-        let mut stripes = BTreeMap::<Slot, Vec<Slot>>::new();
-        for (stripe, route) in self.routes.list_routes() {
-            if let Route::Subscription { supplier, .. } = route {
-                stripes.entry(supplier).or_default().push(stripe);
-            }
-        }
+        let mut distances = None;
+        let create_distances = || {
+            DistanceVector::from_iter(self.routes.list_routes().map(|(_, route)| match route {
+                Route::None => None,
+                Route::Burst => Some(own_cost),
+                Route::Subscription { distance, .. } => Some(distance + own_cost),
+            }))
+        };
+        let mut subscriptions = self.routes.group_subscriptions();
         let signals = self.neighbors.iter_mut().filter_map(|(slot, neighbor)| {
             let percent = (f64::from(get_quota(*slot)) * quota_ratio).round() as u8;
             let offer = (is_round || neighbor.is_new()).then(|| StripeOffer {
                 percent,
                 distances: match percent {
                     0 => Default::default(),
-                    _ => distances.clone(),
+                    _ => distances.get_or_insert_with(create_distances).clone(),
                 },
             });
             let signal = RouteSignal {
                 offer,
-                subscriptions: StripeSet::from_iter(stripes.remove(slot).into_iter().flatten()),
+                subscriptions: subscriptions.remove(slot).unwrap_or_default(),
             };
             (neighbor.record_signal(&signal, view.team.slot_count))
                 .then_some((Recipient::Peer(*slot), Signal::Routes(signal)))

@@ -96,7 +96,7 @@ impl Neighbor {
         let has_changed = self.subscriptions != signal.subscriptions;
         if has_changed {
             self.subscriptions = signal.subscriptions.clone();
-            self.subscription_count = self.subscriptions.iter().count();
+            self.subscription_count = self.subscriptions.count_stripes();
         }
         let is_in_use = had_offer || self.max_served_count > Some(0) || self.subscription_count > 0;
         has_changed || (signal.offer.is_some() && is_in_use)
@@ -135,6 +135,6 @@ impl Neighbor {
 
     fn limit_served_stripes(&mut self) {
         let max_count = self.max_served_count.unwrap_or(0);
-        self.served = self.requested.iter().take(max_count).collect();
+        self.served = self.requested.take_prefix(max_count);
     }
 }

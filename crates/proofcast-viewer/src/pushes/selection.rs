@@ -1,8 +1,8 @@
 //! Selects the supplier of each stripe.
 
-use std::collections::BTreeMap;
-
+use litemap::LiteMap;
 use proofcast_proto::Slot;
+use proofcast_proto::wire::{DistanceVector, StripeSet};
 
 use super::RouteView;
 use super::neighbor::Neighbor;
@@ -43,6 +43,9 @@ struct Candidate<'a> {
     load: usize,
 }
 
+/// Finds a slot's position in a short list without a search.
+struct SlotIndex(Vec<Option<u16>>);
+
 impl RouteTable {
     /// The number of stripes that have a route.
     pub fn route_count(&self) -> usize {
@@ -56,6 +59,23 @@ impl RouteTable {
             .zip(self.routes.iter().map(|(route, _)| *route))
     }
 
+    /// Returns the stripes of each supplier.
+    pub fn group_subscriptions(&self) -> LiteMap<Slot, StripeSet> {
+        let (mut index, mut groups) = (SlotIndex(Vec::new()), Vec::<(Slot, StripeSet)>::new());
+        // The highest stripe comes first, so that a set is allocated once.
+        for (stripe, (route, _)) in self.routes.iter().enumerate().rev() {
+            if let Some(supplier) = route.get_supplier() {
+                let position = index.find_position(supplier).unwrap_or_else(|| {
+                    index.set_position(supplier, groups.len());
+                    groups.push((supplier, StripeSet::default()));
+                    groups.len() - 1
+                });
+                groups[position].1.insert_stripe(Slot(stripe as u16));
+            }
+        }
+        groups.into_iter().collect()
+    }
+
     pub fn is_recent_supplier(&self, stripe: Slot, sender: Slot) -> bool {
         (self.routes.get(usize::from(stripe.0))).is_some_and(|(route, previous)| {
             [route.get_supplier(), *previous].contains(&Some(sender))
@@ -66,7 +86,7 @@ impl RouteTable {
     pub fn select_routes(
         &mut self,
         view: RouteView,
-        neighbors: &BTreeMap<Slot, Neighbor>,
+        neighbors: &LiteMap<Slot, Neighbor>,
         improves: bool,
     ) {
         let slot_count = usize::from(view.team.slot_count);
@@ -83,12 +103,18 @@ impl RouteTable {
             })
         });
         let mut candidates = Vec::from_iter(candidates);
-        let find_index = |candidates: &[Candidate], route: Route| {
-            let supplier = route.get_supplier()?;
-            (candidates.iter()).position(|candidate| candidate.slot == supplier)
-        };
+        let mut index = SlotIndex(Vec::new());
+        for (position, candidate) in candidates.iter().enumerate() {
+            index.set_position(candidate.slot, position);
+        }
+        let find_index = |route: Route| index.find_position(route.get_supplier()?);
+        let offers = candidates
+            .iter()
+            .map(|candidate| candidate.neighbor.offer());
+        let offered = DistanceVector::merge_routes(offers.map(|offer| &offer.distances));
+        let bursts = StripeSet::from_iter(neighbors.keys().copied().rev());
         for (route, _) in &self.routes {
-            if let Some(index) = find_index(&candidates, *route) {
+            if let Some(index) = find_index(*route) {
                 candidates[index].load += 1;
             }
         }
@@ -97,7 +123,7 @@ impl RouteTable {
             (slot_count as f64 * MAX_SHARE_FACTOR / working_count.max(1) as f64) as usize;
         let own_slot = view.peers.own_entry().map(|(slot, _)| slot);
         for (stripe, (route, previous)) in (0..).map(Slot).zip(&mut self.routes) {
-            let current = find_index(&candidates, *route);
+            let current = find_index(*route);
             if let Some(index) = current {
                 candidates[index].load -= 1;
             }
@@ -107,14 +133,22 @@ impl RouteTable {
                 Some((order, index))
             };
             let is_kept = |index: &usize| !improves && !candidates[*index].is_avoided;
-            let best = match Some(stripe) == own_slot || neighbors.contains_key(&stripe) {
+            let best = match Some(stripe) == own_slot || bursts.contains(stripe) {
                 true => None,
-                false => (current.filter(is_kept).and_then(get_order))
-                    .or_else(|| (0..candidates.len()).filter_map(get_order).min()),
+                false if offered.get_distance(stripe).is_none() => None,
+                false => (current
+                    .filter(is_kept)
+                    .filter(|index| candidates[*index].get_distance(stripe).is_some()))
+                .or_else(|| {
+                    (0..candidates.len())
+                        .filter_map(get_order)
+                        .min()
+                        .map(|(_, index)| index)
+                }),
             };
             let selected = match best {
-                Some((_, index)) => candidates[index].add_stripe(stripe),
-                None if neighbors.contains_key(&stripe) => Route::Burst,
+                Some(index) => candidates[index].add_stripe(stripe),
+                None if bursts.contains(stripe) => Route::Burst,
                 None => Route::None,
             };
             if selected.get_supplier() != route.get_supplier() {
@@ -128,6 +162,18 @@ impl RouteTable {
     }
 }
 
+impl SlotIndex {
+    fn find_position(&self, slot: Slot) -> Option<usize> {
+        self.0.get(usize::from(slot.0))?.map(usize::from)
+    }
+
+    fn set_position(&mut self, slot: Slot, position: usize) {
+        let index = usize::from(slot.0);
+        self.0.resize(self.0.len().max(index + 1), None);
+        self.0[index] = Some(position as u16);
+    }
+}
+
 impl Route {
     fn get_supplier(self) -> Option<Slot> {
         match self {
@@ -138,22 +184,25 @@ impl Route {
 }
 
 impl Candidate<'_> {
-    /// The lowest order is selected. Returns `None` if the candidate cannot supply `stripe`.
-    fn get_order(
-        &self,
-        stripe: Slot,
-        max_share: usize,
-        is_current: bool,
-    ) -> Option<(u8, bool, bool, usize)> {
-        let distance = self.neighbor.offer().distances.get_distance(stripe)?;
+    /// The lowest order is selected.
+    fn get_order(&self, stripe: Slot, max_share: usize, is_current: bool) -> Option<u32> {
+        let cost = self.get_distance(stripe)?
+            + OVERUSE_COST * u8::from(self.load > max_share)
+            + FAILURE_COST * u8::from(self.is_avoided);
+        let load_percent = self.load as u32 * 100 / self.capacity as u32;
+        Some(u32::from_be_bytes([
+            cost,
+            (!is_current).into(),
+            (!self.neighbor.is_proven()).into(),
+            load_percent as u8,
+        ]))
+    }
+
+    /// Returns `None` if the candidate cannot supply `stripe`.
+    fn get_distance(&self, stripe: Slot) -> Option<u8> {
         // A neighbor that gets the stripe from the viewer would close a loop.
-        (self.load < self.capacity && !self.neighbor.is_served(stripe)).then(|| {
-            let cost = distance
-                + OVERUSE_COST * u8::from(self.load > max_share)
-                + FAILURE_COST * u8::from(self.is_avoided);
-            let load_percent = self.load * 100 / self.capacity;
-            (cost, !is_current, !self.neighbor.is_proven(), load_percent)
-        })
+        (self.load < self.capacity && !self.neighbor.is_served(stripe))
+            .then(|| self.neighbor.offer().distances.get_distance(stripe))?
     }
 
     fn add_stripe(&mut self, stripe: Slot) -> Route {

@@ -190,9 +190,12 @@ impl RequestScheduler {
 
     /// Returns the neighbors that have stopped answering requests.
     pub fn list_unreliable_neighbors(&self, peers: &PeerTable) -> Vec<Slot> {
-        let slots = peers.list_suppliers().map(|(slot, _)| slot);
-        slots
-            .filter(|slot| !self.sources.is_reliable(Source::Neighbor(*slot)))
+        (self.sources.list_unreliable_neighbors())
+            .filter(|slot| {
+                peers
+                    .list_suppliers()
+                    .any(|(supplier, _)| supplier == *slot)
+            })
             .collect()
     }
 

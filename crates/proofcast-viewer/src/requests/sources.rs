@@ -1,6 +1,5 @@
 //! What the viewer has learned about each source of media.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofcast_proto::{ConnectionId, MAX_BLOCK_CHUNKS, Slot, Time, millis};
@@ -45,7 +44,9 @@ pub(crate) enum Source {
 
 #[derive(Default)]
 pub(super) struct SourceTable {
-    records: BTreeMap<Source, SourceRecord>,
+    /// In ascending order. Every tick searches them, so they are apart from the larger records.
+    sources: Vec<Source>,
+    records: Vec<SourceRecord>,
 }
 
 #[derive(Clone, Copy)]
@@ -87,24 +88,49 @@ impl Source {
 
 impl SourceTable {
     pub fn get_record(&self, source: Source) -> SourceRecord {
-        self.records.get(&source).copied().unwrap_or_default()
+        self.find_record(source).copied().unwrap_or_default()
     }
 
     pub fn is_reliable(&self, source: Source) -> bool {
-        self.get_record(source).is_reliable()
+        self.find_record(source)
+            .is_none_or(SourceRecord::is_reliable)
     }
 
     pub fn record_mut(&mut self, source: Source) -> &mut SourceRecord {
-        self.records.entry(source).or_default()
+        let index = self.sources.binary_search(&source).unwrap_or_else(|index| {
+            self.sources.insert(index, source);
+            self.records.insert(index, SourceRecord::default());
+            index
+        });
+        &mut self.records[index]
     }
 
     /// Probes every unreliable source at the shortest interval, because its failures had a common cause.
     pub fn excuse_relapses(&mut self) {
-        (self.records.values_mut()).for_each(|record| record.relapse_count = 0);
+        (self.records.iter_mut()).for_each(|record| record.relapse_count = 0);
     }
 
     pub fn retain_sources(&mut self, is_retained: impl Fn(Source) -> bool) {
-        self.records.retain(|source, _| is_retained(*source));
+        while let Some(index) = self.sources.iter().position(|source| !is_retained(*source)) {
+            self.sources.remove(index);
+            self.records.remove(index);
+        }
+    }
+
+    pub fn has_failed_probes(&self) -> bool {
+        self.records.iter().any(SourceRecord::has_failed_probe)
+    }
+
+    /// Yields the neighbors in ascending order.
+    pub fn list_unreliable_neighbors(&self) -> impl Iterator<Item = Slot> {
+        (self.sources.iter().zip(&self.records)).filter_map(|(source, record)| match source {
+            Source::Neighbor(slot) if !record.is_reliable() => Some(*slot),
+            _ => None,
+        })
+    }
+
+    fn find_record(&self, source: Source) -> Option<&SourceRecord> {
+        Some(&self.records[self.sources.binary_search(&source).ok()?])
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use proofcast_proto::{Slot, Time, millis};
 
 use super::sources::{Source, SourceTable};
+use crate::peers::Peer;
 use crate::stream_view::StreamView;
 
 /// Suppliers that fail together share a report.
@@ -34,15 +35,19 @@ impl SupplierReporter {
             return Vec::new();
         }
         let mut failed_slots = Vec::from_iter(view.peers.list_silent_neighbors(view.now));
+        if failed_slots.is_empty() && !sources.has_failed_probes() {
+            return Vec::new();
+        }
         let (mut supplier_count, mut reliable_count) = (failed_slots.len(), 0);
         let mut ignoring_count = 0;
         for (slot, _) in view.peers.list_suppliers() {
             let record = sources.get_record(Source::Neighbor(slot));
             failed_slots.extend(record.has_failed_probe().then_some(slot));
             supplier_count += 1;
-            let is_heard = (view.peers.get_peer(slot))
-                .is_some_and(|peer| peer.is_heard_since(view.now - CONTACT_WINDOW));
-            ignoring_count += usize::from(is_heard && !record.is_reliable());
+            let is_heard = |peer: &Peer| peer.is_heard_since(view.now - CONTACT_WINDOW);
+            ignoring_count += usize::from(
+                !record.is_reliable() && view.peers.get_peer(slot).is_some_and(is_heard),
+            );
             reliable_count += usize::from(record.is_reliable());
         }
         let is_due = self.reported_at < Some(view.now - REPORT_REPEAT_INTERVAL)
