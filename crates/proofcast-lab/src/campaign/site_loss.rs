@@ -55,9 +55,7 @@ pub fn create_site_loss_scenario(seed: u64) -> Scenario {
     }
     faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     (scenario.name, scenario.seed) = ("random_site_loss".to_owned(), seed);
-    scenario.duration_s = (loss_s + 2.0 * SETTLING_S)
-        .max(MIN_FORGERY_DURATION_S)
-        .ceil();
+    scenario.duration_s = (loss_s + MIN_FORGERY_DURATION_S).ceil();
     scenario.faults = faults;
     let criteria = &mut scenario.criteria;
     // A splitter that stops takes its last turns with it, and a host fills them in only if it is in time.

@@ -160,6 +160,27 @@ fn figures_of_a_hosted_team_count_in_its_own_region_and_reach_the_core() {
 }
 
 #[test]
+fn viewers_that_join_during_a_move_form_no_lasting_team_of_their_own() {
+    for (team_capacity, expected_team_count) in [(40, 1), (16, 2)] {
+        let mut network = start_site(&["east1", "west1"], team_capacity, 4);
+        network.add_viewers(28);
+        network.run_for(6_000);
+        network.stopped_indices.insert(3);
+        network.run_for(2_000);
+        network.add_viewers(6);
+        network.run_for(20_000);
+        let teams = network.splitters[2].get_status(network.now).teams;
+        let teams = teams
+            .iter()
+            .filter(|team| team.region == "west".parse().ok());
+        let sizes = Vec::from_iter(teams.map(|team| team.viewer_count).filter(|size| *size > 0));
+        assert_eq!(sizes.len(), expected_team_count, "{sizes:?}");
+        assert!(sizes.iter().all(|size| *size > 3), "{sizes:?}");
+        assert_local_traffic(&mut network);
+    }
+}
+
+#[test]
 fn teams_of_a_lost_site_with_many_groups_move_whole() {
     let names =
         ["1", "2", "3", "4", "5", "6", "7", "8"].map(|number| &*format!("west{number}").leak());

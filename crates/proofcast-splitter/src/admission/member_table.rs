@@ -38,8 +38,8 @@ pub struct MemberTable {
     prefixes: PrefixTable,
     /// The member count of each match that has any.
     match_counts: BTreeMap<MatchNumber, usize>,
-    /// The member count of each pool that has any.
-    pool_counts: BTreeMap<TeamPool, usize>,
+    /// The counts of the members and of the hosted ones, in each pool that has any.
+    pool_counts: BTreeMap<TeamPool, (usize, usize)>,
     departures: DepartureLog,
 }
 
@@ -124,11 +124,16 @@ impl MemberTable {
 
     pub fn count_rendition_members(&self, rendition: RenditionIndex) -> usize {
         let counts = (self.pool_counts.iter()).filter(|(pool, _)| pool.rendition == rendition);
-        counts.map(|(_, count)| count).sum()
+        counts.map(|(_, (count, _))| count).sum()
     }
 
     pub fn count_pool_members(&self, pool: TeamPool) -> usize {
-        self.pool_counts.get(&pool).copied().unwrap_or(0)
+        self.pool_counts.get(&pool).map_or(0, |(count, _)| *count)
+    }
+
+    /// Returns whether most members of `pool` have come with the teams of lost groups.
+    pub fn is_mostly_hosted(&self, pool: TeamPool) -> bool {
+        (self.pool_counts.get(&pool)).is_some_and(|(count, hosted_count)| hosted_count * 2 > *count)
     }
 
     /// Yields the pools that have members.
@@ -250,7 +255,9 @@ impl MemberTable {
         }
         team.monitor_count += usize::from(record.is_monitor);
         team.pool = record.get_pool();
-        *self.pool_counts.entry(team.pool).or_default() += 1;
+        let (count, hosted_count) = self.pool_counts.entry(team.pool).or_default();
+        *count += 1;
+        *hosted_count += usize::from(record.is_hosted);
         team.hosted_count += usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         team.records.insert(location.slot, (record, now));
@@ -271,8 +278,9 @@ impl MemberTable {
             self.match_counts.insert(record.match_number, count - 1);
         }
         team.monitor_count -= usize::from(record.is_monitor);
-        if let Some(count @ 2..) = self.pool_counts.remove(&record.get_pool()) {
-            self.pool_counts.insert(record.get_pool(), count - 1);
+        if let Some((count @ 2.., hosted_count)) = self.pool_counts.remove(&record.get_pool()) {
+            let counts = (count - 1, hosted_count - usize::from(record.is_hosted));
+            self.pool_counts.insert(record.get_pool(), counts);
         }
         team.hosted_count -= usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);

@@ -374,7 +374,15 @@ impl Placement {
         random: &mut impl Rng,
     ) -> Option<Assignment> {
         let (teams, team_hash) = (members.teams(), record.get_team_hash());
+        // A team that has opened beside hosted ones gets its share of their members, as after any growth.
+        let fills_new_team = || {
+            let hashed_index = self.list_team_choices(record.get_pool(), team_hash).next();
+            members.is_mostly_hosted(record.get_pool())
+                && self.layout.is_open(team_index)
+                && hashed_index.is_some_and(|index| teams[index].hosted_count() == 0)
+        };
         if record.is_hosted
+            && !fills_new_team()
             && ((teams[team_index].hosted_count() >= MIN_HOSTED_COUNT
                 && team_index < self.limits.max_team_count as usize)
                 || self.arrivals.contains_index(team_index))

@@ -127,6 +127,7 @@ impl TeamLayout {
     pub fn resize_pools(&mut self, members: &MemberTable, arrivals: &Arrivals) {
         let pools = (self.open_teams.keys().copied()).chain(members.list_pools());
         for pool in BTreeSet::from_iter(pools.chain([self.get_main_pool()])) {
+            self.open_hosted_team(members, pool, arrivals);
             self.resize_pool(members, pool, 0, arrivals);
         }
     }
@@ -187,6 +188,44 @@ impl TeamLayout {
         .into_iter()
     }
 
+    /// Opens the largest hosted team of a pool that has mostly such, if it is larger than the open ones. Those would
+    /// otherwise take every newcomer, and expelled forgers return far more often than other viewers arrive.
+    fn open_hosted_team(&mut self, members: &MemberTable, pool: TeamPool, arrivals: &Arrivals) {
+        if !members.is_mostly_hosted(pool) {
+            return;
+        }
+        let (teams, indices) = (members.teams(), self.get_open_teams(pool));
+        let open_count: usize = indices
+            .iter()
+            .map(|index| teams[*index].member_count())
+            .sum();
+        let hosted_teams = (self.list_closed_teams(members))
+            .filter(|index| !arrivals.contains_index(*index))
+            .filter_map(|index| {
+                Some((
+                    teams
+                        .get(index)
+                        .filter(|team| team.pool() == pool)?
+                        .hosted_count(),
+                    index,
+                ))
+            });
+        if let Some((hosted_count, index)) = hosted_teams.max()
+            && hosted_count * indices.len() > open_count
+        {
+            let full_team_count =
+                members.count_pool_members(pool) as f64 / f64::from(self.limits.team_capacity);
+            let indices = self.open_teams.entry(pool).or_default();
+            if !needs_further_team(full_team_count, indices.len())
+                && let Some(replaced_index) = indices.pop()
+            {
+                self.is_open[replaced_index] = false;
+            }
+            indices.insert(0, index);
+            self.is_open[index] = true;
+        }
+    }
+
     /// Frees an index, such as one that [`Limits::min_team_count`] has opened.
     fn close_empty_team(&mut self, members: &MemberTable) {
         let is_empty = |index: &usize| {
@@ -228,7 +267,7 @@ impl TeamLayout {
         let is_merging = merging_teams.count() > count / 8;
         let count = if is_unused {
             count.saturating_sub(1)
-        } else if full_team_count > (count as f64 * SPLIT_FILL_RATIO).max(1.0) {
+        } else if needs_further_team(full_team_count, count) {
             count + 1
         } else if full_team_count < (count as f64 - 1.0) * MERGE_FILL_RATIO && !is_merging {
             count - 1
@@ -251,4 +290,8 @@ impl TeamLayout {
     fn is_stopped(&self, rendition: RenditionIndex) -> bool {
         (self.catalog.as_ref()).is_some_and(|catalog| catalog.is_stopped(rendition))
     }
+}
+
+fn needs_further_team(full_team_count: f64, team_count: usize) -> bool {
+    full_team_count > (team_count as f64 * SPLIT_FILL_RATIO).max(1.0)
 }
