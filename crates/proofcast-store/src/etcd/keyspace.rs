@@ -18,6 +18,10 @@ pub(super) const VERSION_KEY: &str = "schema_version";
 /// Within etcd's default limits of 128 operations and, at 32 kB a value, 1.5 MiB.
 const WRITES_PER_TRANSACTION: usize = 32;
 
+/// etcd allows 128 operations on a path through a transaction and those nested in it.
+const MAX_OPERATION_COUNT: usize = 128;
+const NESTED_OPERATION_COUNT: usize = 112;
+
 pub(super) struct Keyspace {
     gateway: Gateway,
     prefix: String,
@@ -54,6 +58,7 @@ struct TransactionResponse {
 struct OperationResponse {
     #[serde(default)]
     response_range: RangeResponse,
+    response_txn: Option<TransactionResponse>,
 }
 
 #[derive(Default, Deserialize)]
@@ -200,10 +205,16 @@ impl Keyspace {
         comparisons: &[Value],
         operations: &[Value],
     ) -> Result<TransactionResponse, StoreError> {
-        self.gateway.send_request(
-            "kv/txn",
-            &json!({ "compare": comparisons, "success": operations }),
-        )
+        if operations.len() < MAX_OPERATION_COUNT {
+            let request = json!({ "compare": comparisons, "success": operations });
+            return self.gateway.send_request("kv/txn", &request);
+        }
+        let nested = (operations.chunks(NESTED_OPERATION_COUNT))
+            .map(|chunk| json!({ "request_txn": { "success": chunk } }));
+        let mut response = self.run_transaction(comparisons, &Vec::from_iter(nested))?;
+        let nested = (response.responses.into_iter()).filter_map(|nested| nested.response_txn);
+        response.responses = nested.flat_map(|nested| nested.responses).collect();
+        Ok(response)
     }
 
     /// Returns an operation that writes the schema version only to a store that has none.

@@ -26,7 +26,7 @@ pub mod segment;
 mod topology;
 mod transport;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use data_encoding::HEXLOWER;
 use ureq::http::uri::Authority;
@@ -44,9 +44,15 @@ use crate::{
     StoreState, Table,
 };
 
-/// With two segments, `log_end` and `schema_version`, a batch stays within etcd's default limits of
-/// 128 operations and, at the largest proof size, 1.5 MiB.
+/// The first batch, which at the largest proof size stays within etcd's default limit of 1.5 MiB.
 const BANS_PER_TRANSACTION: usize = 120;
+
+/// A batch takes three round trips, so with distant members only a large one keeps up with an attack.
+const MAX_BANS_PER_TRANSACTION: usize = 8 * BANS_PER_TRANSACTION;
+
+/// A ban's key and log entry take less than this.
+const BAN_OVERHEAD_SIZE: usize = 384;
+const MAX_BATCH_SIZE: usize = 1_400 * 1024;
 
 /// Each conflict means that another writer progressed. The limit only bounds the time of one call.
 const MAX_CONFLICT_COUNT: usize = 100;
@@ -57,6 +63,8 @@ const LOG_END_KEY: &str = "log_end";
 pub(crate) struct EtcdStore {
     keyspace: Keyspace,
     scope: Scope,
+    /// Doubles with each batch that leaves a backlog, and falls back after an error, which may be a large batch's timeout.
+    max_batch_length: usize,
 }
 
 impl EtcdStore {
@@ -70,6 +78,7 @@ impl EtcdStore {
         Ok(Self {
             keyspace: Keyspace::new(gateway, prefix),
             scope,
+            max_batch_length: BANS_PER_TRANSACTION,
         })
     }
 
@@ -105,12 +114,21 @@ impl EtcdStore {
         Ok(TransactionOutcome::from_swap(is_swapped, first))
     }
 
+    /// Removes the first records from `queue` that the store has, before this call or through it.
     fn try_insert_batch(
         &mut self,
-        records: &[BanRecord],
+        queue: &mut VecDeque<&BanRecord>,
+        max_length: usize,
     ) -> Result<TransactionOutcome, StoreError> {
-        let keys =
-            std::iter::once(LOG_END_KEY.to_owned()).chain(records.iter().map(format_ban_key));
+        let mut size = 0;
+        let fitting = queue.iter().take(max_length).take_while(|record| {
+            size += record.proof.len() + BAN_OVERHEAD_SIZE;
+            size <= MAX_BATCH_SIZE
+        });
+        let length = fitting.count();
+        let records = Vec::from_iter(queue.drain(..length));
+        let keys = records.iter().map(|record| format_ban_key(record));
+        let keys = std::iter::once(LOG_END_KEY.to_owned()).chain(keys);
         let mut stored_bans = self.keyspace.read_ranges(keys.map(KeyRange::from_key))?;
         let stored_log_end = stored_bans.remove(0);
         let old_log_end = decode_first_value(&stored_log_end, decode_cursor)?;
@@ -118,7 +136,7 @@ impl EtcdStore {
         // A map, because etcd refuses a transaction that writes one key twice.
         let mut writes = BTreeMap::new();
         let mut log_end = old_log_end;
-        let mut new_entries = Vec::new();
+        let (mut new_entries, mut missing_records) = (Vec::new(), Vec::new());
         for (record, stored_ban) in records.iter().zip(&stored_bans) {
             let key = format_ban_key(record);
             match writes
@@ -130,8 +148,13 @@ impl EtcdStore {
                 Some(_) => continue,
             }
             writes.insert(key, record.proof.clone());
+            missing_records.push(*record);
         }
-        if writes.is_empty() {
+        // Every core node writes the same bans. A small rest would win against the others' full batches,
+        // so it goes with the next batch.
+        let is_rest = missing_records.len() < length / 2 && !queue.is_empty();
+        (missing_records.iter().rev()).for_each(|record| queue.push_front(record));
+        if writes.is_empty() || is_rest {
             return Ok(TransactionOutcome::Committed(()));
         }
         if new_entries.iter().any(|entry| entry.key.is_pardon) {
@@ -152,6 +175,7 @@ impl EtcdStore {
             stored_log_end.first(),
             &Vec::from_iter(writes),
         )?;
+        queue.drain(..missing_records.len() * usize::from(is_swapped));
         Ok(TransactionOutcome::from_swap(is_swapped, ()))
     }
 
@@ -185,9 +209,14 @@ impl Store for EtcdStore {
 
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
         records.iter().try_for_each(BanRecord::check_proof_size)?;
-        records
-            .chunks(BANS_PER_TRANSACTION)
-            .try_for_each(|batch| retry_on_conflict(|| self.try_insert_batch(batch)))
+        let mut queue = VecDeque::from_iter(records);
+        while !queue.is_empty() {
+            let max_length = std::mem::replace(&mut self.max_batch_length, BANS_PER_TRANSACTION);
+            retry_on_conflict(|| self.try_insert_batch(&mut queue, max_length))?;
+            let factor = if queue.is_empty() { 1 } else { 2 };
+            self.max_batch_length = (factor * max_length).min(MAX_BANS_PER_TRANSACTION);
+        }
+        Ok(())
     }
 
     fn count_bans(&mut self) -> Result<u64, StoreError> {

@@ -15,7 +15,7 @@ use crate::{
 
 /// With the two limits below, keeps a run short enough that a new ban does not wait long.
 const MAX_PAGES_PER_RUN: usize = 8;
-const MAX_WRITES_PER_RUN: usize = 1_000;
+const MAX_WRITES_PER_RUN: usize = 4_000;
 const MAX_PROOF_FETCHES_PER_RUN: usize = 100;
 
 /// Bounds the permanent load from bans whose proofs no process has.
