@@ -41,7 +41,10 @@ impl RecordSet {
             return self.merge_records([DurableRecord::Ban(ban)]);
         }
         self.recent.insert_ban(&ban);
-        self.send_to_all(&RecordBody::PendingBan(ban.clone()), |_| true);
+        let includes_edges = self.ban_pacer.record_ban(now, ban.key.peer_id);
+        self.send_to_all(&RecordBody::PendingBan(ban.clone()), |link| {
+            link.is_core || includes_edges
+        });
         self.enforce_new_ban(now, ban);
     }
 

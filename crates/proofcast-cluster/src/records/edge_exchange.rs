@@ -25,7 +25,11 @@ impl RecordSet {
             RecordBody::Figures(bytes) if link.take_figure_token(now) => {
                 (self.outputs).push_back(RecordOutput::StoreFigures(sender.group_name, bytes))
             }
-            RecordBody::Submission(ban, evidence) if link.take_submission_token(now) => {
+            // An edge repeats its pending bans in each snapshot, and the known ones need no check.
+            RecordBody::Submission(ban, evidence)
+                if (evidence.is_none() && self.bans.contains_peer(&ban.key.peer_id))
+                    || link.take_submission_token(now) =>
+            {
                 self.check_submission(now, node_index, ban, evidence)
             }
             _ => {}
@@ -46,11 +50,35 @@ impl RecordSet {
             .collect()
     }
 
-    pub(super) fn send_log(&mut self, node_index: usize) {
-        let window_end = (self.count_read_entries(node_index) + LOG_WINDOW).min(self.log.len());
+    /// Sends the deferred bans that are still unconfirmed: from a core node their keys, and from an edge their proofs.
+    pub(super) fn send_deferred_bans(&mut self, now: Time) {
+        let peer_ids = self.ban_pacer.take_deferred_bans(now);
+        let bans = peer_ids.iter().filter_map(|id| self.pending.get_ban(id));
+        let keys = Vec::from_iter(
+            bans.filter(|ban| !ban.is_confirmed)
+                .map(|pending| pending.ban.key),
+        );
+        match self.is_core() {
+            true => (keys.chunks(LOG_PAGE_SIZE)).for_each(|keys| {
+                self.send_to_all(&RecordBody::PendingKeys(keys.to_vec()), |link| {
+                    !link.is_core
+                })
+            }),
+            false => (keys.iter()).for_each(|key| self.send_submission(key.peer_id)),
+        }
+    }
+
+    /// A heartbeat names the end of the log, so every entry precedes it.
+    pub(super) fn send_log(&mut self, now: Time, node_index: usize) {
+        let end = match self.links[&node_index].is_heartbeat_due(now) {
+            true => self.log.len(),
+            false => self.ban_pacer.flushed_count().min(self.log.len()),
+        };
+        let window_end = (self.count_read_entries(node_index) + LOG_WINDOW).min(end);
         while let Some(link) = self.links.get_mut(&node_index)
             && link.has_sent_snapshot()
             && link.sent_log_count < window_end
+            && link.take_log_tokens(now, LOG_PAGE_SIZE.min(window_end - link.sent_log_count))
         {
             let start = link.sent_log_count;
             link.sent_log_count = window_end.min(start + LOG_PAGE_SIZE);
@@ -138,6 +166,9 @@ impl RecordSet {
                 }
             }
             RecordBody::PendingBan(ban) => _ = self.add_edge_ban(now, ban),
+            RecordBody::PendingKeys(keys) => {
+                (keys.into_iter()).for_each(|key| _ = self.add_edge_ban(now, key.into()))
+            }
             RecordBody::Records { records, .. } => {
                 self.merge_records(records.into_iter().filter(is_for_edges))
             }
@@ -163,7 +194,15 @@ impl RecordSet {
             if let Some(evidence) = evidence {
                 self.evidence.insert_evidence(peer_id, evidence);
             }
-            self.send_submission(peer_id);
+            // The core nodes share the signature checks, and pass each ban on to each other.
+            let cores = (self.links.iter()).filter(|(_, link)| link.is_core && link.is_heard(now));
+            let indices = Vec::from_iter(cores.map(|(index, _)| *index));
+            if indices.len() < 2 || self.ban_pacer.record_ban(now, peer_id) {
+                self.send_submission(peer_id);
+            } else if let Some(pending) = self.pending.get_ban(&peer_id) {
+                let body = self.create_submission(&pending.ban);
+                self.send_body(indices[usize::from(peer_id.0[0]) % indices.len()], body);
+            }
         }
     }
 

@@ -33,24 +33,27 @@ impl RecordSet {
                 }
             }
         }
-        self.update_links(now);
+        self.update_links(now, Some(node_index));
     }
 
-    /// Sends the snapshots, log entries and heartbeats that are due.
-    pub(super) fn update_links(&mut self, now: Time) {
+    /// Sends the snapshots, log entries and heartbeats that are due. After a message from `sender_index`, the
+    /// other links need that only if the log has grown.
+    pub(super) fn update_links(&mut self, now: Time, sender_index: Option<usize>) {
         // Nodes that resume together would otherwise answer each message with a heartbeat to all others.
         if self.is_paused {
             return;
         }
-        let mut next_index = 0;
-        while let Some((&node_index, link)) = self.links.range_mut(next_index..).next() {
+        let is_flush_due = self.ban_pacer.poll_flush(now, self.log.len());
+        let (mut next_index, end_index) = (sender_index.filter(|_| !is_flush_due))
+            .map_or((0, usize::MAX), |index| (index, index + 1));
+        while let Some((&node_index, link)) = self.links.range_mut(next_index..end_index).next() {
             next_index = node_index + 1;
             let is_core = link.is_core;
             if link.poll_snapshot(now) {
                 self.send_snapshot(node_index, is_core);
             }
             if self.is_core() && !is_core {
-                self.send_log(node_index);
+                self.send_log(now, node_index);
             }
             self.send_heartbeat(now, node_index);
         }

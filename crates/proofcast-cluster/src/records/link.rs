@@ -8,12 +8,16 @@ use proofcast_proto::{Time, millis};
 use super::message::{LogPosition, RecordBody, RecordMessage};
 
 /// Also the minimum interval between two snapshots for one node.
-const HEARTBEAT_INTERVAL: Duration = millis(100);
+pub const HEARTBEAT_INTERVAL: Duration = millis(100);
 
 /// Anyone can make keys and sign forgeries with them, so this bounds the signature checks and the
 /// growth of the store that a stolen edge key causes. A burst covers 20% attackers in ten teams.
 const SUBMISSIONS_PER_SECOND: f64 = 200.0;
 const SUBMISSION_BURST: f64 = 1_000.0;
+
+/// An edge that starts reads a million bans at once. One that keeps asking for them gets 0.7 MB/s.
+const LOG_ENTRIES_PER_SECOND: f64 = 20_000.0;
+const LOG_ENTRY_BURST: f64 = 1_000_000.0;
 
 /// Twice what an edge sends.
 const FIGURES_PER_SECOND: f64 = 2.0;
@@ -35,6 +39,7 @@ pub struct Link {
     snapshot_sent_at: Time,
     submission_budget: TokenBucket,
     figure_budget: TokenBucket,
+    log_budget: TokenBucket,
 }
 
 impl Link {
@@ -53,6 +58,7 @@ impl Link {
             heartbeat_at: Time::MIN,
             snapshot_sent_at: Time::MIN,
             submission_budget: TokenBucket::new(SUBMISSIONS_PER_SECOND, SUBMISSION_BURST),
+            log_budget: TokenBucket::new(LOG_ENTRIES_PER_SECOND, LOG_ENTRY_BURST),
             figure_budget: TokenBucket::new(FIGURES_PER_SECOND, FIGURES_PER_SECOND),
         }
     }
@@ -95,6 +101,10 @@ impl Link {
         self.figure_budget.try_take(now, 1.0)
     }
 
+    pub fn take_log_tokens(&mut self, now: Time, entry_count: usize) -> bool {
+        self.log_budget.try_take(now, entry_count as f64)
+    }
+
     pub fn request_snapshot(&mut self) {
         (self.request_id, self.next_sequence) = (self.request_id.wrapping_add(1), 0);
         self.schedule_heartbeat();
@@ -116,9 +126,13 @@ impl Link {
         is_due
     }
 
+    pub fn is_heartbeat_due(&self, now: Time) -> bool {
+        now >= self.heartbeat_at
+    }
+
     /// Returns the request ID for a heartbeat that is due.
     pub fn poll_heartbeat(&mut self, now: Time) -> Option<u32> {
-        (now >= self.heartbeat_at).then(|| {
+        self.is_heartbeat_due(now).then(|| {
             self.heartbeat_at = now + HEARTBEAT_INTERVAL;
             self.request_id
         })

@@ -45,6 +45,8 @@ pub enum RecordBody {
         start: Option<LogPosition>,
         keys: Vec<BanKey>,
     },
+    /// To an edge: unconfirmed bans, without their proofs.
+    PendingKeys(Vec<BanKey>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

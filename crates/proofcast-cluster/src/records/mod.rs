@@ -14,6 +14,7 @@
 //! | `edge_exchange.rs` | The messages between a core node and an edge |
 
 mod accounts;
+mod ban_pacer;
 mod ban_set;
 mod catch_up;
 mod command_log;
@@ -43,6 +44,7 @@ use proofcast_proto::{Epoch, PeerId, PublicKey, SessionId, Time, millis};
 
 use self::accounts::EvidenceTable;
 pub use self::accounts::{EvidenceOrigin, TicketUse, TicketVerifier};
+use self::ban_pacer::BanPacer;
 pub use self::ban_set::BanSet;
 use self::catch_up::CatchUp;
 pub use self::command_log::{CommandEffect, CommandLog, DatedCommand};
@@ -86,6 +88,7 @@ pub struct RecordSet {
     stale_since: Option<Time>,
     /// Until the next tick, every input is preceded by another [`RecordInput::Paused`].
     is_paused: bool,
+    ban_pacer: BanPacer,
     outputs: VecDeque<RecordOutput>,
 
     // An edge leaves the rest empty.
@@ -182,6 +185,7 @@ impl RecordSet {
             is_paused: false,
             outputs: VecDeque::new(),
             log: Vec::new(),
+            ban_pacer: BanPacer::default(),
             recent: RecentBans::default(),
             seal_keys: Vec::new(),
             quarantine: Quarantine::default(),
@@ -326,7 +330,8 @@ impl RecordSet {
             }
             RecordInput::Tick { is_active } => {
                 self.is_paused = false;
-                self.update_links(now);
+                self.send_deferred_bans(now);
+                self.update_links(now, None);
                 self.update_holders(now, is_active);
             }
             RecordInput::Figures(bytes) => {

@@ -6,17 +6,17 @@ use proofcast_cluster::NodeEntry;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{BlockId, Time};
 
-use super::directory::{DirectoryMessage, GroupRecord, decode_group_status};
+use super::directory::{
+    DirectoryMessage, GroupRecord, MAX_EDGE_RECORD_SIZE, RecordUpdate, decode_group_status,
+};
 use super::membership::MovePath;
+use super::remote_sessions::AccountMessage;
 use super::{Admission, PUBLISH_INTERVAL, Service, Timer};
 use crate::event::SplitterEvent;
 use crate::message::ShardInput;
-use crate::move_claim::MoveClaim;
+use crate::move_claim::{GroupId, MoveClaim};
 use crate::outbox::Outbox;
 use crate::status::GroupStatus;
-
-/// Several times the record of the largest group.
-const MAX_EDGE_RECORD_SIZE: usize = 32 * 1024;
 
 /// Whether this process's group can keep its sessions.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,12 +81,14 @@ impl Admission {
         match message {
             DirectoryMessage::Reports(reports) => {
                 if let Some(entry) = sender.filter(|entry| !entry.is_core && self.is_active)
-                    && let Some(record) = reports.iter().find_map(|report| report.record.clone())
+                    && let Some(RecordUpdate::Whole(record)) =
+                        reports.first().map(|report| &report.record)
                     && record.len() <= MAX_EDGE_RECORD_SIZE
-                    && decode_group_status(&record)
+                    && decode_group_status(record)
                         .is_some_and(|status| status.name == entry.group_name)
                 {
-                    self.edge_records.insert(entry.group_name.clone(), record);
+                    self.edge_records
+                        .insert(entry.group_name.clone(), record.clone());
                 }
                 self.directory.handle_reports(now, node_index, reports)
             }
@@ -96,16 +98,26 @@ impl Admission {
                 needs_forwarding,
                 message,
             } => {
-                let (exchange, route) =
-                    (&self.directory.exchange, (source, target, needs_forwarding));
-                if exchange.route_account_message(node_index, route, &message, outbox)
-                    && self.is_active
-                    && let Some(answers) =
-                        (self.membership).handle_account_message(now, source, message, outbox)
+                let route = (source, target, needs_forwarding);
+                if (self.directory.exchange)
+                    .route_account_message(now, node_index, route, &message, outbox)
                 {
-                    exchange.send_account_message(Some(source), answers, outbox);
+                    self.answer_account_message(now, source, message, outbox);
                 }
             }
+            DirectoryMessage::Queries(batches)
+                if self.directory.exchange.is_core_node(node_index) =>
+            {
+                for (source, queries) in batches {
+                    self.answer_account_message(
+                        now,
+                        source,
+                        AccountMessage::Queries(queries),
+                        outbox,
+                    );
+                }
+            }
+            DirectoryMessage::Queries(_) => {}
         }
     }
 
@@ -159,6 +171,22 @@ impl Admission {
         self.is_active
             && self.can_admit(now)
             && !(self.is_leaving || self.directory.is_draining() || self.directory.is_isolated())
+    }
+
+    fn answer_account_message(
+        &mut self,
+        now: Time,
+        source: GroupId,
+        message: AccountMessage,
+        outbox: &mut Outbox,
+    ) {
+        if self.is_active
+            && source != self.directory.own_group()
+            && let Some(answers) =
+                (self.membership).handle_account_message(now, source, message, outbox)
+        {
+            (self.directory.exchange).send_account_message(Some(source), answers, outbox);
+        }
     }
 
     fn can_admit(&self, now: Time) -> bool {

@@ -15,7 +15,7 @@ use crate::move_claim::GroupId;
 const ANSWER_LIFETIME: Duration = millis(12_000);
 
 /// Keeps the answers to one message within [`crate::MAX_SERVER_MESSAGE_SIZE`].
-const MAX_QUERIES_PER_MESSAGE: usize = 2_048;
+pub const MAX_QUERIES_PER_MESSAGE: usize = 2_048;
 
 #[derive(Default)]
 pub struct RemoteSessions {
@@ -36,6 +36,16 @@ pub struct AccountQuery {
     pub account: AccountId,
     /// The session that the sender has admitted, or `None` after a refusal.
     pub session: Option<SessionId>,
+}
+
+impl AccountMessage {
+    /// Counts the accounts and the identities that it names.
+    pub fn count_entries(&self) -> usize {
+        match self {
+            Self::Queries(queries) => queries.len(),
+            Self::Answers(answers) => answers.iter().map(|(_, peer_ids)| 1 + peer_ids.len()).sum(),
+        }
+    }
 }
 
 impl RemoteSessions {

@@ -9,12 +9,7 @@ const GROUP_NAMES: [&str; 5] = ["main", "main", "edge", "edge", "edge2"];
 #[test]
 fn edge_admits_nobody_before_it_has_every_ban_of_a_core_node_that_has_caught_up() {
     let mut site = Site::new(&["main", "edge"]);
-    let keys = Vec::from_iter((0..50_000_u32).map(|number| BanKey {
-        peer_id: PublicKey(number.to_le_bytes().repeat(8).try_into().unwrap()),
-        account: None,
-        is_pardon: false,
-    }));
-    site.store_keys(0, keys);
+    site.store_keys(0, create_keys(50_000));
     site.run_for(20_000);
     assert!(site.sets[1].is_stale(site.now));
 

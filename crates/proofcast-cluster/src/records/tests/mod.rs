@@ -3,13 +3,14 @@
 mod edges;
 mod exchange;
 mod holders;
+mod rates;
 mod retention;
 mod stolen_edge_key;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use proofcast_proto::wire::{AccountSealKey, TicketError};
+use proofcast_proto::wire::{AccountSealKey, TicketError, encode_message};
 use proofcast_proto::{
     AccountId, Accusation, BlockId, Certificate, Content, ContentKind, EpochCertificate, Evidence,
     MatchNumber, Proof, RelayStatement, Revocation, Role, SecretKey, StreamId,
@@ -36,6 +37,8 @@ struct Site {
     broken_links: BTreeSet<(usize, usize)>,
     /// The processes whose spools sync each ban at once.
     syncing_indices: BTreeSet<usize>,
+    /// The sender, the receiver and the size of each message.
+    sent_sizes: Vec<(usize, usize, usize)>,
 }
 
 impl Site {
@@ -53,6 +56,7 @@ impl Site {
             configs,
             broken_links: BTreeSet::new(),
             syncing_indices: BTreeSet::new(),
+            sent_sizes: Vec::new(),
         }
     }
 
@@ -122,6 +126,7 @@ impl Site {
                     let entry = self.configs[index].get_entry(node_index);
                     let is_receiver = |config: &RecordConfig| config.table.own_entry() == entry;
                     let receiver = self.configs.iter().position(is_receiver).unwrap();
+                    (self.sent_sizes).push((index, receiver, encode_message(&message).len()));
                     if !self.broken_links.contains(&(index, receiver)) {
                         let sender = self.create_sender(index, receiver);
                         inputs.push_back((receiver, RecordInput::Message(sender, message)));
@@ -191,6 +196,12 @@ impl Site {
         Vec::from_iter((self.sets.iter()).map(|set| set.bans().find_guilty_peer(account).is_some()))
     }
 
+    fn sum_sent_sizes(&self, sender: usize, receiver: usize) -> usize {
+        let messages =
+            (self.sent_sizes.iter()).filter(|entry| (entry.0, entry.1) == (sender, receiver));
+        messages.map(|(.., size)| size).sum()
+    }
+
     fn count_bans(&self) -> Vec<usize> {
         Vec::from_iter(self.sets.iter().map(|set| set.bans().count_peers()))
     }
@@ -220,7 +231,7 @@ fn create_config(group_names: &[&str], own_index: usize) -> RecordConfig {
     let role = if own.is_core {
         Role::Splitter
     } else {
-        Role::Edge
+        Role::Edge(proofcast_proto::EdgeScope::AnyGroup)
     };
     RecordConfig {
         stream: StreamId::from_root_key(create_root_key().public_key()),
@@ -315,6 +326,14 @@ fn create_ban(identity_seed: u8, account_name: Option<&str>) -> Ban {
         proof: proof.to_bytes().into(),
         banned_at_unix_ms: None,
     }
+}
+
+fn create_keys(count: u32) -> Vec<BanKey> {
+    Vec::from_iter((0..count).map(|number| BanKey {
+        peer_id: PublicKey(number.to_le_bytes().repeat(8).try_into().unwrap()),
+        account: None,
+        is_pardon: false,
+    }))
 }
 
 fn create_account_ban() -> Ban {

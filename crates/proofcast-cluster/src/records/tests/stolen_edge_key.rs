@@ -65,6 +65,7 @@ fn list_bodies() -> Vec<RecordBody> {
             None,
         ),
         RecordBody::Figures(vec![1].into()),
+        RecordBody::PendingKeys(vec![framed.key]),
         RecordBody::Declined(create_ban(7, None).key),
         RecordBody::Confirmed {
             start: Some(LogPosition::default()),
@@ -81,8 +82,9 @@ fn list_bodies() -> Vec<RecordBody> {
         RecordBody::Declined(_) => 6,
         RecordBody::Confirmed { .. } => 7,
         RecordBody::Figures(_) => 8,
+        RecordBody::PendingKeys(_) => 9,
     }));
-    assert_eq!(kinds.len(), 9);
+    assert_eq!(kinds.len(), 10);
     bodies
 }
 
@@ -183,6 +185,28 @@ fn submissions_of_one_edge_are_limited_and_the_excess_is_repeated() {
     site.run_for(200);
     assert_eq!(site.count_bans(), [1, 1]);
     assert!(site.is_confirmed(1));
+}
+
+#[test]
+fn edge_that_keeps_asking_for_the_log_gets_it_at_a_bounded_rate() {
+    let mut site = Site::start(&["main", "edge"]);
+    site.store_keys(0, create_keys(100_000));
+    site.isolate_node(1);
+    site.sent_sizes.clear();
+    for request_id in 0..100 {
+        site.run_for(100);
+        for index in (0..100_000).step_by(16_384) {
+            let heartbeat = Heartbeat {
+                request_id,
+                log_position: LogPosition { log_id: 1, index },
+                is_current: true,
+                store_idle_time: None,
+            };
+            site.inject_body(1, 0, RecordBody::Heartbeat(heartbeat));
+        }
+    }
+    let copy_count = site.sum_sent_sizes(0, 1) / (100_000 * 34);
+    assert!((5..=12).contains(&copy_count), "{copy_count}");
 }
 
 #[test]

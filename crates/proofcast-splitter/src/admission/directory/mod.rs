@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use proofcast_proto::{RegionName, Time, millis};
 
-pub use self::exchange::DirectoryMessage;
+pub use self::exchange::{DirectoryMessage, MAX_EDGE_RECORD_SIZE, RecordUpdate};
 use self::exchange::{Exchange, GroupReport};
 pub use self::record::{FailureCounts, GroupRecord, decode_group_status};
 use self::record::{is_of_earlier_release, is_streaming};
@@ -318,12 +318,16 @@ impl Directory {
     /// Takes the reports that the node at `node_index` has sent.
     pub fn handle_reports(&mut self, now: Time, node_index: usize, reports: Vec<GroupReport>) {
         for report in self.exchange.handle_reports(now, node_index, reports) {
-            if let Some(record) = (report.record.as_deref().and_then(GroupRecord::decode))
-                .filter(|record| GroupId::from_name(&record.status.name) == report.group)
+            if let RecordUpdate::Whole(bytes) = &report.record
+                && let Some(record) = GroupRecord::decode(bytes)
+                && GroupId::from_name(&record.status.name) == report.group
             {
                 self.insert_record(now, report.group, record);
             }
             let entry = self.groups.entry(report.group).or_default();
+            if let RecordUpdate::Equivalent = report.record {
+                entry.received_at = entry.received_at.and(Some(now));
+            }
             if now - report.silence >= entry.heard_at {
                 (entry.heard_at, entry.is_leaving) = (now - report.silence, report.is_leaving);
             }

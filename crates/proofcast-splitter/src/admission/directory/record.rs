@@ -107,6 +107,17 @@ impl GroupRecord {
         })
     }
 
+    /// Returns the hash of all that another group's decisions depend on.
+    pub fn compute_routing_digest(&self) -> blake3::Hash {
+        let status = &self.status;
+        blake3::hash(&encode_message(&(
+            (&self.addresses, self.region, &self.failure_counts),
+            (self.has_vacancy, self.max_hosted_size, self.has_stream()),
+            (status.is_draining, self.could_serve_while_drained()),
+            (status.monitor_count, status.team_count),
+        )))
+    }
+
     pub fn has_stream(&self) -> bool {
         is_streaming(self.status.stream_idle_ms)
     }
