@@ -470,11 +470,15 @@ fn edge_that_is_the_only_upstream_can_add_nothing_to_a_log() {
                 BlockId::new(Epoch(9), 0),
                 0,
             );
-            start.certificate = issue_certificate(Role::Edge, Epoch(9));
+            start.certificate =
+                issue_certificate(Role::Edge(proofcast_proto::EdgeScope::AnyGroup), Epoch(9));
             entry.message = SealerMessage::EpochStarted(start.into());
         },
         |entry| {
-            entry.message = SealerMessage::NextEpoch(issue_certificate(Role::Edge, Epoch(9)).into())
+            entry.message = SealerMessage::NextEpoch(
+                issue_certificate(Role::Edge(proofcast_proto::EdgeScope::AnyGroup), Epoch(9))
+                    .into(),
+            )
         },
     ];
     for (index, alter_entry) in alterations.into_iter().enumerate() {

@@ -2,20 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::{RenditionIndex, Time};
 
 use crate::RequestId;
 use crate::subscriber_table::WINDOW;
 
-/// Of one node. It exceeds what a coordinator's budget of signature checks allows within the timeout.
-const MAX_OPEN_COUNT: usize = 4_096;
+/// Of one node, and also its burst. It exceeds what a coordinator's budget of signature checks allows, and
+/// bounds the open requests and the signatures that a stolen edge key draws from the sealer.
+const REQUESTS_PER_SECOND: f64 = 4_096.0;
 
 #[derive(Default)]
 pub struct RequestRouter {
     last_id: RequestId,
     /// In the order of their deadlines.
     requests: BTreeMap<RequestId, OpenRequest>,
-    open_counts: BTreeMap<Option<usize>, usize>,
+    budgets: BTreeMap<Option<usize>, TokenBucket>,
 }
 
 /// Who awaits an answer.
@@ -35,18 +37,18 @@ struct OpenRequest {
 }
 
 impl RequestRouter {
-    /// Returns the ID under which to pass the request on, unless its node has too many open.
+    /// Returns the ID under which to pass the request on, unless its node has sent too many.
     pub fn insert_request(
         &mut self,
         now: Time,
         requester: Requester,
         upstream_index: Option<usize>,
     ) -> Option<RequestId> {
-        let count = self.open_counts.entry(requester.node_index).or_default();
-        if *count >= MAX_OPEN_COUNT {
+        let budget = (self.budgets.entry(requester.node_index))
+            .or_insert_with(|| TokenBucket::new(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND));
+        if !budget.try_take(now, 1.0) {
             return None;
         }
-        *count += 1;
         self.last_id.0 += 1;
         let request = OpenRequest {
             requester,
@@ -64,9 +66,7 @@ impl RequestRouter {
         upstream_index: Option<usize>,
     ) -> Option<Requester> {
         (self.requests.get(&id)).filter(|request| request.upstream_index == upstream_index)?;
-        let requester = self.requests.remove(&id)?.requester;
-        *self.open_counts.get_mut(&requester.node_index)? -= 1;
-        Some(requester)
+        Some(self.requests.remove(&id)?.requester)
     }
 
     pub fn take_expired_request(&mut self, now: Time) -> Option<Requester> {

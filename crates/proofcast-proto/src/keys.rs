@@ -11,6 +11,7 @@ use std::str::FromStr;
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 #[cfg(feature = "lab")]
 use self::shared_results::share_result;
@@ -21,8 +22,6 @@ use crate::{Epoch, StreamId, StreamName};
 /// Part of every signed statement. It is independent of the wire protocol's version, because stored
 /// certificates and proofs must stay valid when that changes.
 const STATEMENT_VERSION: u8 = 1;
-
-const CERTIFICATE_SIZE_WITHOUT_EXPIRY: usize = 97;
 
 /// An Ed25519 secret key.
 #[derive(Clone, Debug)]
@@ -50,10 +49,18 @@ pub struct Certificate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    Splitter = 1,
-    Monitor = 2,
+    Splitter,
+    Monitor,
     /// Serves viewers as a splitter does, but certifies no epoch.
-    Edge = 3,
+    Edge(EdgeScope),
+}
+
+/// The groups as whose member an edge may link to other nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EdgeScope {
+    AnyGroup,
+    /// The start of the SHA-256 hash of the group's name. A name that is made to collide is no other group's.
+    Group([u8; 8]),
 }
 
 /// A certified splitter's word that `key` signs the manifests of `epoch`.
@@ -217,6 +224,32 @@ impl Signature {
     }
 }
 
+impl Role {
+    pub fn is_edge(self) -> bool {
+        matches!(self, Self::Edge(_))
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        match self {
+            Self::Splitter => vec![1],
+            Self::Monitor => vec![2],
+            Self::Edge(EdgeScope::AnyGroup) => vec![3],
+            Self::Edge(EdgeScope::Group(hash)) => [&[4][..], &hash].concat(),
+        }
+    }
+}
+
+impl EdgeScope {
+    pub fn for_group(name: &str) -> Self {
+        let hash = Sha256::digest(name);
+        Self::Group(std::array::from_fn(|index| hash[index]))
+    }
+
+    pub fn covers_group(self, name: &str) -> bool {
+        self == Self::AnyGroup || self == Self::for_group(name)
+    }
+}
+
 impl Certificate {
     /// Issues a certificate that never expires.
     pub fn issue(root: &SecretKey, role: Role, subject: PublicKey) -> Self {
@@ -254,7 +287,7 @@ impl Certificate {
     /// The same for a key that serves viewers: that of a splitter or of an edge.
     pub fn verify_server(&self, stream: StreamId) -> Result<(), KeyError> {
         match self.role {
-            Role::Edge => self.verify(stream, Role::Edge),
+            Role::Edge(_) => self.verify(stream, self.role),
             Role::Splitter | Role::Monitor => self.verify(stream, Role::Splitter),
         }
     }
@@ -277,7 +310,7 @@ impl Certificate {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
         Reader::read_all(bytes, |reader| {
             let mut certificate = Self::read(reader)?;
-            if bytes.len() > CERTIFICATE_SIZE_WITHOUT_EXPIRY {
+            if bytes.len() > certificate.encode_without_expiry().len() {
                 let expiry = NonZeroU64::new(reader.read_u64()?);
                 certificate.expires_at_unix_s = Some(expiry.ok_or(Malformed("the expiry is 0"))?);
             }
@@ -287,7 +320,7 @@ impl Certificate {
 
     fn encode_without_expiry(&self) -> Vec<u8> {
         [
-            &[self.role as u8][..],
+            &self.role.to_bytes()[..],
             &self.subject.0,
             self.signature.as_bytes(),
         ]
@@ -306,7 +339,8 @@ impl Certificate {
         let role = match reader.read_u8()? {
             1 => Role::Splitter,
             2 => Role::Monitor,
-            3 => Role::Edge,
+            3 => Role::Edge(EdgeScope::AnyGroup),
+            4 => Role::Edge(EdgeScope::Group(reader.read_array()?)),
             _ => return Err(Malformed("unknown certificate role")),
         };
         Ok(Self {
@@ -320,7 +354,11 @@ impl Certificate {
     fn encode_statement(&self, root_key: PublicKey) -> Vec<u8> {
         Domain::Certificate.encode_statement(
             StreamId::from_root_key(root_key),
-            &[&[self.role as u8], &self.subject.0, &self.encode_expiry()],
+            &[
+                &self.role.to_bytes(),
+                &self.subject.0,
+                &self.encode_expiry(),
+            ],
         )
     }
 }

@@ -56,8 +56,8 @@ pub use id::{
 #[cfg(feature = "lab")]
 pub use keys::shared_results::{SharedResults, SharedResultsGuard};
 pub use keys::{
-    Certificate, EpochCertificate, KeyError, PeerId, PublicKey, Role, SecretKey, Signature,
-    VerifiedEpoch,
+    Certificate, EdgeScope, EpochCertificate, KeyError, PeerId, PublicKey, Role, SecretKey,
+    Signature, VerifiedEpoch,
 };
 pub use ladder::{InvalidLadder, Ladder, MAX_RENDITION_COUNT, PerRendition, RenditionIndex};
 pub use manifest::{

@@ -94,6 +94,8 @@ pub enum ConfigError {
     InvalidCertificate,
     #[error("the certificate is for an edge, but group {0:?} is in core_groups")]
     EdgeCertificateInCore(String),
+    #[error("the certificate is for another group than {0:?}")]
+    CertificateOfOtherGroup(String),
 }
 
 impl Default for Limits {
@@ -154,8 +156,14 @@ impl SplitterConfig {
         {
             return Err(ConfigError::InvalidCertificate);
         }
-        if self.is_core && self.certificate.role == Role::Edge {
+        if self.is_core && self.certificate.role.is_edge() {
             return Err(ConfigError::EdgeCertificateInCore(self.group_name.clone()));
+        }
+        if matches!(self.certificate.role, Role::Edge(scope) if !scope.covers_group(&self.group_name))
+        {
+            return Err(ConfigError::CertificateOfOtherGroup(
+                self.group_name.clone(),
+            ));
         }
         let address_count = self.servers.get(self.server_index).map_or(0, Vec::len);
         check_range(

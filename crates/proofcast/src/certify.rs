@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofcast_node::key_file::{KeyKind, load_key, load_or_create_key, write_certificate};
 use proofcast_node::trust::{DEFAULT_VALIDITY, issue_splitter_certificate};
-use proofcast_proto::{Certificate, PublicKey, Role, SecretKey};
+use proofcast_proto::{Certificate, EdgeScope, PublicKey, Role, SecretKey};
 
 #[derive(clap::Args)]
 pub struct SplitterArguments {
@@ -15,6 +15,9 @@ pub struct SplitterArguments {
     /// Certify the key for an edge node: it can serve viewers, but cannot sign media or certify epochs
     #[arg(long)]
     edge: bool,
+    /// Limit the edge's key to this group, so that its thief cannot pose as a stopped edge of another
+    #[arg(long, value_name = "NAME", requires = "edge")]
+    group: Option<String>,
     /// The time until the certificate expires, such as 90d or 12h [default: 400d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
@@ -45,7 +48,7 @@ pub fn certify_splitter(arguments: SplitterArguments) -> anyhow::Result<()> {
     let validity = arguments.valid_for.unwrap_or(DEFAULT_VALIDITY);
     anyhow::ensure!(validity.as_secs() > 0, "--valid-for must be at least 1s");
     let role = if arguments.edge {
-        Role::Edge
+        Role::Edge((arguments.group.as_deref()).map_or(EdgeScope::AnyGroup, EdgeScope::for_group))
     } else {
         Role::Splitter
     };

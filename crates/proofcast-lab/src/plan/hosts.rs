@@ -122,7 +122,7 @@ impl Plan {
         let role = if self.is_core_host(host_index) {
             Role::Splitter
         } else {
-            Role::Edge
+            Role::Edge(proofcast_proto::EdgeScope::AnyGroup)
         };
         let mut delivery = scenario.protocol.create_delivery_config();
         delivery.play_deadline_ms = scenario.stream.play_deadline_ms as u32;

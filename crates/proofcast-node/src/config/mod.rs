@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use std::{fmt, io};
 
 use proofcast_proto::cache::CdnUrl;
-use proofcast_proto::{RegionName, Role, StreamId, StreamLink, StreamLinkError, StreamName};
+use proofcast_proto::{RegionName, StreamId, StreamLink, StreamLinkError, StreamName};
 use proofcast_splitter::{DeliveryConfig, Limits, NodeEntry, RegionTable, SplitterConfig};
 use proofcast_store::{Scope, Store, StoreConfig, StoreError};
 use serde::{Deserialize, Deserializer};
@@ -163,7 +163,7 @@ impl ConfigFile {
             self.is_core_group(&own_entry.group_name),
             load_certificate(&self.certificate_file)?,
         );
-        if let Some(tickets) = (self.tickets.as_ref()).filter(|_| certificate.role == Role::Edge) {
+        if let Some(tickets) = (self.tickets.as_ref()).filter(|_| certificate.role.is_edge()) {
             tickets.check_for_edge().map_err(convert_error)?;
         }
         let config = SplitterConfig {

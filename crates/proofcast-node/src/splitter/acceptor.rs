@@ -23,7 +23,7 @@ use crate::address_prefix::contains_address;
 use crate::clock::Clock;
 use crate::connection::{Connection, MAX_CONTROL_QUEUE_SIZE, read_frame};
 use crate::network::{Network, StreamListener};
-use crate::tls::{ClientClaim, ClientIdentity, TlsServer, has_core_key};
+use crate::tls::{ClientClaim, ClientIdentity, TlsServer, get_certificate};
 
 /// For TLS and the first message. It allows two retransmissions on a lossy path.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -156,14 +156,14 @@ impl<N: Network> Acceptor<N> {
             ClientIdentity::Gateway(_) => {
                 return send_refusal(stream, Refusal::UnknownGateway).await;
             }
-            ClientIdentity::Splitter(key) => {
+            ClientIdentity::Splitter(_) => {
                 let links = self.server_links.clone();
-                let has_core_key = has_core_key(stream.get_ref().1);
+                let certificate =
+                    get_certificate(stream.get_ref().1).ok_or(ErrorKind::InvalidData)?;
                 self.server_link_runtime.spawn(links.serve_inbound_link(
                     stream,
                     address,
-                    key,
-                    has_core_key,
+                    certificate,
                     first_message,
                 ));
                 return Ok(());

@@ -196,7 +196,7 @@ impl SplitterDriver {
             network,
             tls,
             updates,
-            table: table.clone().into(),
+            registry: super::link_registry::LinkRegistry::new(table.clone()).into(),
         });
         for node_index in table.list_dialed_nodes() {
             for lane in Lane::ALL {

@@ -10,6 +10,7 @@ mod driver;
 mod expiry_warning;
 mod feed_warning;
 mod feeds;
+mod link_registry;
 mod pending;
 mod refusal_log;
 mod server_link;

@@ -10,14 +10,15 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use proofcast_proto::PublicKey;
 use proofcast_proto::wire::{decode_message, encode_message};
+use proofcast_proto::{Certificate, PublicKey};
 use proofcast_splitter::{Lane, MAX_SERVER_MESSAGE_SIZE, NodeEntry, NodeTable};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::link_registry::{LinkRefusal, LinkRegistry};
 use super::{Update, UpdateSender};
 use crate::connection::{Connection, InboundMessage, write_frame};
 use crate::network::Network;
@@ -61,7 +62,7 @@ pub struct ServerLinks<N> {
     pub network: N,
     pub tls: TlsClient,
     pub updates: UpdateSender,
-    pub table: Mutex<NodeTable>,
+    pub registry: Mutex<LinkRegistry>,
     /// By node index, the names at which to dial the process, in order of preference.
     pub names: Vec<Vec<NameWatcher>>,
 }
@@ -145,7 +146,7 @@ impl<N: Network> ServerLinks<N> {
                 }
             }
             logged_error_kind = error.map(io::Error::kind);
-            if !self.lock_table().is_in_own_group(node_index) {
+            if !self.lock_registry().table().is_in_own_group(node_index) {
                 names.iter().for_each(NameWatcher::request_lookup);
             }
             let _ = timeout(REDIAL_INTERVAL, names[0].wait_for_change()).await;
@@ -156,14 +157,14 @@ impl<N: Network> ServerLinks<N> {
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite,
         address: SocketAddr,
-        key: PublicKey,
-        has_core_key: bool,
+        certificate: Certificate,
         hello: Vec<u8>,
     ) {
         let Ok((entry, lane, idle_timeout)) = decode_message::<(_, _, Duration)>(&hello) else {
             return;
         };
-        let node_index = match self.identify_node(entry, has_core_key) {
+        let key = certificate.subject;
+        let node_index = match self.identify_node(entry, &certificate) {
             Ok(node_index) => node_index,
             Err(cause) => {
                 tracing::warn!("the splitter on {} {cause}", address.ip());
@@ -173,7 +174,7 @@ impl<N: Network> ServerLinks<N> {
         };
         // The process may have started on a replacement host.
         (self.names.get(node_index).into_iter().flatten()).for_each(NameWatcher::request_lookup);
-        let is_dialed = self.lock_table().is_dialed(node_index);
+        let is_dialed = self.lock_registry().table().is_dialed(node_index);
         let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         let send_keepalives = async {
             if !is_dialed {
@@ -190,36 +191,26 @@ impl<N: Network> ServerLinks<N> {
             () = send_keepalives => {}
             () = self.run_link(node_index, key, connection, stream, idle_timeout.min(2 * DIAL_TIMEOUT)) => {}
         }
+        self.lock_registry().close_link(node_index, key);
     }
 
-    fn lock_table(&self) -> MutexGuard<'_, NodeTable> {
-        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_registry(&self) -> MutexGuard<'_, LinkRegistry> {
+        self.registry.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns the index of the node that `entry` names, and adds one that the config lacks.
-    fn identify_node(&self, entry: NodeEntry, has_core_key: bool) -> Result<usize, String> {
-        let mut table = self.lock_table();
-        let known_index = table.find_node(&entry);
-        if !has_core_key && known_index.map_or(entry.is_core, |index| table.is_core(index)) {
-            return Err(format!(
-                "has an edge's key, but group {:?} is in core_groups",
-                entry.group_name
-            ));
-        }
+    fn identify_node(
+        &self,
+        entry: NodeEntry,
+        certificate: &Certificate,
+    ) -> Result<usize, LinkRefusal> {
         // The lock keeps the updates in the order of the indices.
-        let add_node = || {
-            let index = table.add_node(entry.clone())?;
-            self.updates.send_update(Update::ServerAdded(index, entry));
-            Some(index)
-        };
-        (known_index.or_else(add_node))
-            .filter(|index| *index != table.own_index())
-            .ok_or_else(|| {
-                format!(
-                    "is not another member of group {:?}; its `groups` differ from this process's",
-                    table.own_entry().group_name
-                )
-            })
+        let mut registry = self.lock_registry();
+        let (node_index, is_added) = registry.open_link(&entry, certificate)?;
+        if is_added {
+            (self.updates).send_update(Update::ServerAdded(node_index, entry));
+        }
+        Ok(node_index)
     }
 
     /// Returns `Ok` when a link that was open has ended.
@@ -232,12 +223,12 @@ impl<N: Network> ServerLinks<N> {
         let dialed_at = tokio::time::Instant::now();
         let (mut stream, key) =
             timeout(DIAL_TIMEOUT, self.tls.connect(&self.network, address)).await??;
-        if self.lock_table().is_core(node_index) && !has_core_key(stream.get_ref().1) {
+        if self.lock_registry().table().is_core(node_index) && !has_core_key(stream.get_ref().1) {
             let cause = "it has an edge's key, but its group is in core_groups";
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
         }
         let idle_timeout = LINK_TIMEOUT.max(2 * dialed_at.elapsed());
-        let hello = encode_message(&(self.lock_table().own_entry(), lane, idle_timeout));
+        let hello = encode_message(&(self.lock_registry().table().own_entry(), lane, idle_timeout));
         write_frame(&mut stream, &hello).await?;
         let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         self.updates

@@ -24,7 +24,7 @@ pub use self::refusal::HandshakeRefusal;
 #[cfg(feature = "splitter")]
 pub use self::server::{ClientClaim, ClientIdentity, PendingHandshake, TlsServer};
 #[cfg(feature = "splitter")]
-pub(crate) use self::server::{export_challenge, has_core_key};
+pub(crate) use self::server::{export_challenge, get_certificate, has_core_key};
 use crate::network::Network;
 use crate::trust::TrustStore;
 

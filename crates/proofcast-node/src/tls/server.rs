@@ -185,11 +185,14 @@ pub(crate) fn export_challenge<Data>(connection: &rustls::ConnectionCommon<Data>
         .expect("the handshake is complete")
 }
 
-/// Returns whether the server at the remote end of `connection`, which is verified, may certify epochs.
+/// Returns the certificate of a remote splitter, which the handshake has verified.
+pub(crate) fn get_certificate(connection: &rustls::CommonState) -> Option<Certificate> {
+    Certificate::from_bytes(connection.peer_certificates()?.first()?).ok()
+}
+
+/// Returns whether the remote end has a key that may certify epochs.
 pub(crate) fn has_core_key(connection: &rustls::CommonState) -> bool {
-    let entry = connection.peer_certificates().and_then(<[_]>::first);
-    (entry.and_then(|entry| Certificate::from_bytes(entry).ok()))
-        .is_some_and(|certificate| certificate.role == Role::Splitter)
+    get_certificate(connection).is_some_and(|certificate| certificate.role == Role::Splitter)
 }
 
 impl ClientCertVerifier for Verifier {

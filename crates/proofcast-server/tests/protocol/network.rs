@@ -205,7 +205,7 @@ impl Network {
             let role = if entry.is_core {
                 Role::Splitter
             } else {
-                Role::Edge
+                Role::Edge(proofcast_proto::EdgeScope::AnyGroup)
             };
             let server_index = entry.server_index;
             let mut config = SplitterConfig {

@@ -11,8 +11,8 @@ use crate::messages::Recipient;
 use proofcast_proto::wire::WelcomeError;
 use proofcast_proto::wire::{Message, Signal, Welcome};
 use proofcast_proto::{
-    BlockId, ConnectionId, EpochCertificate, GenerationCertificate, PublicKey, Role, SealTime,
-    Signed, Time,
+    BlockId, ConnectionId, EpochCertificate, GenerationCertificate, PublicKey, SealTime, Signed,
+    Time,
 };
 
 enum WelcomeVerdict {
@@ -116,7 +116,7 @@ impl SplitterSession {
             let epoch = epochs.revocations().verify_epoch(certificate);
             seal_time?.verify(&epoch.ok()?).copied()
         };
-        generation.splitter.role != Role::Edge
+        !generation.splitter.role.is_edge()
             || verify_time().is_some_and(|time| time.is_recent(start_block, epochs.unix_time_s()))
     }
 
