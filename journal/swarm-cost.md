@@ -30,10 +30,55 @@ The runs alternated on a virtual machine with a load of 50 to 120 on 32 cores. E
 
 A comparison at 500 in a separate sandbox was void: its virtual CPUs waited 650 s for the host in each run of 45 s, and both builds collapsed.
 
-## What stands in the way of 2.5
+## Second pass: cache misses
 
-In the bounded team of 128, the kernel takes 8% and the lab's mailboxes, queues and link model about 10%. The rest is the viewer: signing, hashing, copying and
-scheduling requests, as in [the simulator](simulator-cost.md). So 200,000 viewers in meshes would take about 1,600 cores (extrapolated), until the viewer itself is cheaper.
+### Roofline
+
+A mesh of 500 passes 170,000 datagrams a second. In a hot loop on this machine (Xeon, 2.3 GHz):
+
+| Work | Each, us | A second | Cores |
+|---|---|---|---|
+| SHA-256 of a chunk | 1.0 | 150,000 | 0.15 |
+| Two MACs | 0.3 to 0.8 | 170,000 | 0.05 to 0.14 |
+| Copies, both link halves and NATs (estimated) | 1 | 170,000 | 0.17 |
+| Key agreements with forgers that rejoin (estimated count) | 50 | 2,500 | 0.13 |
+| Signatures and their checks (estimated count) | 18; 55 | 4,000; 1,500 | 0.15 |
+| **Sum** | | | **0.7** |
+
+The swarm took 4.6. I expected hashes, MACs and task wakeups, but those were 4%, 2% and 5%. Attributed to source lines, the profile was single loads that took about 200 ns each:
+500 viewers had 1.5 GiB, and each is evicted from the CPU's cache between its ticks. With one such miss at each end of a datagram, in the mailbox, in both NATs and in the block,
+the floor of this design is about 1.0.
+
+### Changes
+
+The machine had a load of 30 to 100 on 32 cores, so all hyperthreads were busy, and a difference of 10% between two real-time runs may be noise.
+Where no pair of runs isolates a change, the table gives its share of the profile before and after.
+
+| Change | Gain by itself |
+|---|---|
+| [mimalloc](allocator.md) | 4.6 to 3.6 cores |
+| A thread keeps one copy and digest of each content. Each viewer compares all its bytes with that copy, and hashes what differs. | Parsing and hashing 8% to under 2%; 1,780 to 670 MiB |
+| A datagram in transit shares all but its first 96 and last 16 bytes with equal ones, and the queues move a pointer. A mailbox wakes only a reader that waits. | Mailboxes and queues 6% to 3%. The pool of buffers is gone. |
+| A compact index of neighbors and hello times, a filter of suspects, and cached estimates of the stream's rate (real viewers too) | About 5% of the profile |
+| These three together | 3.44 to 2.87 cores, with huge pages |
+| Route selection without searches, and sources in sorted arrays (real viewers too) | `sim` of 120, debug builds: mesh 17.3 to 13.7 CPU-seconds, bounded 20.4 to 15.9 |
+| [Signing with AWS-LC](viewer-cpu.md#third-pass-libraries) | 18 to 9 us a signature; signing was 22% of a bounded team |
+
+`sim` printed the same figures before and after the second, fourth and sixth row, and the other changes cannot alter its results.
+
+### A mesh is not the expensive case
+
+A team that joins, or that lacks CPU, runs as stripes, where `select_routes` took up to 17% and signing 20%. So a swarm that fell behind needed more CPU, and stayed behind.
+Three of my runs ended so: with 5, 8 and 6 threads while builds competed for the cores. Viewers are pinned to threads, so I guessed that fewer threads would be better, because they sleep less.
+With 4, one of them saturated at the kickoff (92.7% error-free seconds). Give a swarm as many threads as its machine has cores.
+
+### What stands in the way
+
+No function has more than 7%, and no source line more than 2.5%. The largest are the first touch of the sender's `Peer` (a table of 160 kB for each viewer), copies,
+and the packet that another core has written. A prefetch for a whole batch would hide the first, but needs a second entry into the viewer. `PayloadSamples::record_packet` takes 3%
+in long runs, because it scans its samples and the lab's source has no timestamps.
+
+A history grows by about 0.65 MB a second for a team, and `xz` leaves a fifth of it. That was not changed, because histories are checked where they are written.
 
 ## Slow machines
 

@@ -3,10 +3,9 @@
 use std::fmt;
 
 use bytes::Bytes;
-use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use serde::{Deserialize, Serialize};
 
+use crate::keys::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::{BlockId, ChunkNumber, PublicKey, StreamId};
 
 /// The ChaCha20-Poly1305 key of one period of consecutive blocks.
@@ -37,16 +36,12 @@ impl BlockKey {
 
     /// `number` is the nonce, so the results for two payloads of one number must never both be sent.
     pub(crate) fn encrypt_chunk(&self, number: ChunkNumber, media: &[u8]) -> Bytes {
-        ChaCha20Poly1305::new(&self.secret.into())
-            .encrypt(&create_nonce(number), media)
-            .expect("a chunk is below the cipher's limit of 256 GiB")
-            .into()
+        encrypt_bytes(&self.secret, create_nonce(number), media).into()
     }
 
     /// Returns `None` unless `payload` was encrypted under this key as the chunk `number`.
     pub fn decrypt_chunk(&self, number: ChunkNumber, payload: &[u8]) -> Option<Bytes> {
-        let cipher = ChaCha20Poly1305::new(&self.secret.into());
-        Some(cipher.decrypt(&create_nonce(number), payload).ok()?.into())
+        decrypt_bytes(&self.secret, create_nonce(number), payload)
     }
 }
 
@@ -102,10 +97,10 @@ fn get_period_start(block: BlockId) -> BlockId {
     BlockId(block.0 - block.0 % u64::from(BlockKey::PERIOD_BLOCK_COUNT))
 }
 
-fn create_nonce(number: ChunkNumber) -> Nonce {
+fn create_nonce(number: ChunkNumber) -> [u8; 12] {
     let mut nonce = [0; 12];
     nonce[4..].copy_from_slice(&number.0.to_be_bytes());
-    nonce.into()
+    nonce
 }
 
 #[cfg(test)]

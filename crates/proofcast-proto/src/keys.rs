@@ -1,5 +1,6 @@
 //! Ed25519 keys and the certificate chain: root, splitter, epoch.
 
+pub(crate) mod cipher;
 #[cfg(feature = "lab")]
 pub mod shared_results;
 mod signer;

@@ -87,6 +87,8 @@ pub struct FallbackBudget {
     reservation_count: usize,
     /// The sum of their stream ratios.
     reserved_streams: f64,
+    /// As of the last block. Every tick reports them, and few of the demands are theirs.
+    fed_team_indices: Vec<usize>,
     takeover: Option<Takeover>,
     updated_at: Time,
     granted_chunk_count: u64,
@@ -167,6 +169,7 @@ impl FallbackBudget {
             is_rate_unconfirmed: false,
             reservation_count: 0,
             reserved_streams: 0.0,
+            fed_team_indices: Vec::new(),
             takeover: None,
             updated_at: now,
             granted_chunk_count: 0,
@@ -190,6 +193,10 @@ impl FallbackBudget {
 
     /// Yields the team index of each member that takes most of the stream from the splitter.
     pub fn list_fed_members(&self) -> impl Iterator<Item = usize> {
+        self.fed_team_indices.iter().copied()
+    }
+
+    fn find_fed_members(&self) -> impl Iterator<Item = usize> {
         (self.demands.values())
             .filter(|demand| {
                 !demand.is_refused
@@ -418,6 +425,7 @@ impl FallbackBudget {
             }
         }
         (self.reservation_count, self.reserved_streams) = (reservation_count, streams);
+        self.fed_team_indices = self.find_fed_members().collect();
     }
 
     fn get_flood_demand(&self) -> f64 {

@@ -33,7 +33,12 @@ impl EventQueue {
     }
 
     pub fn pop_front(&mut self) -> Option<ViewerEvent> {
-        self.events.pop_front()
+        let event = self.events.pop_front();
+        if event.is_none() {
+            // This rewinds the ring, so the next events use memory that is in the CPU's cache.
+            self.events.clear();
+        }
+        event
     }
 
     /// Passes on the held media and all that follows.

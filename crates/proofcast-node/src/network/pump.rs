@@ -1,5 +1,6 @@
 //! Moves datagrams between a state machine and a socket, a bounded number at a time.
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,10 +19,14 @@ const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// More than an unpadded ping, pong or greeting. It keeps chunks from being parsed twice.
 const MAX_KEEPALIVE_SIZE: usize = 128;
 
+thread_local! {
+    /// Shared by the pumps of a thread, so that the buffers stay in the CPU's cache.
+    static SPARE_PAYLOADS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
 pub struct DatagramPump<S> {
     pub socket: S,
     unsent: Vec<Transmit>,
-    spare_payloads: Vec<Vec<u8>>,
     has_unread: bool,
     /// `None` while nothing is left to send.
     next_send_at: Option<Time>,
@@ -32,7 +37,6 @@ impl<S: DatagramSocket> DatagramPump<S> {
         Self {
             socket,
             unsent: Vec::new(),
-            spare_payloads: Vec::new(),
             has_unread: false,
             next_send_at: None,
         }
@@ -78,11 +82,12 @@ impl<S: DatagramSocket> DatagramPump<S> {
         mut poll_transmit: impl FnMut(&mut Vec<u8>) -> Option<SocketAddr>,
     ) {
         self.next_send_at = Some(now);
+        let mut spare_payloads = SPARE_PAYLOADS.take();
         for _ in 0..MAX_BATCHES_PER_CALL {
             while self.unsent.len() < BATCH_SIZE {
-                let mut payload = self.spare_payloads.pop().unwrap_or_default();
+                let mut payload = spare_payloads.pop().unwrap_or_default();
                 let Some(destination) = poll_transmit(&mut payload) else {
-                    self.spare_payloads.push(payload);
+                    spare_payloads.push(payload);
                     self.next_send_at = None;
                     break;
                 };
@@ -92,7 +97,7 @@ impl<S: DatagramSocket> DatagramPump<S> {
                 });
             }
             let sent_count = self.socket.send_batch(&self.unsent);
-            self.spare_payloads.extend(
+            spare_payloads.extend(
                 self.unsent
                     .drain(..sent_count)
                     .map(|transmit| transmit.payload),
@@ -101,9 +106,10 @@ impl<S: DatagramSocket> DatagramPump<S> {
                 self.next_send_at = Some(now + SEND_RETRY_INTERVAL);
             }
             if self.next_send_at.is_none_or(|send_at| send_at > now) {
-                return;
+                break;
             }
         }
+        SPARE_PAYLOADS.set(spare_payloads);
     }
 
     /// Returns `deadline`, or the earlier time at which to continue work that the last calls left over.

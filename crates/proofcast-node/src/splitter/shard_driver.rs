@@ -10,7 +10,8 @@ use crate::Clock;
 use crate::network::{DatagramPump, DatagramSocket};
 
 /// From this many members on, datagrams are read on a timer, because each would cost a wakeup.
-const MIN_POLLED_MEMBER_COUNT: usize = 1_000;
+/// A member sends 1 to 7 a second, and the timer fires about 350 times.
+const MIN_POLLED_MEMBER_COUNT: usize = 250;
 /// Small against the 15 ms of queueing delay that viewers measure from their pings' arrival times.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 

@@ -1,12 +1,11 @@
 //! The versioned roster of a team's mesh, whose changes the members pass on to each other.
 
 use bytes::Bytes;
-use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use serde::{Deserialize, Serialize};
 
 use super::{RosterEntry, Slice, decode_message, encode_message};
 use crate::keys::Domain;
+use crate::keys::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::{PeerId, PublicKey, SecretKey, Signature, Slot, StreamId};
 
 /// What the control stream says of the mesh.
@@ -99,24 +98,22 @@ impl Bulletin {
     }
 
     pub(super) fn encrypt_body(&self, link_key: &[u8; 32]) -> Self {
-        let body = create_cipher(link_key).encrypt(&self.get_nonce(), &self.body[..]);
         Self {
-            body: (body.expect("a body is below the cipher's limit of 256 GiB")).into(),
+            body: encrypt_bytes(&derive_key(link_key), self.get_nonce(), &self.body).into(),
             ..*self
         }
     }
 
     pub(super) fn decrypt_body(&self, link_key: &[u8; 32]) -> Option<Self> {
-        let body = create_cipher(link_key).decrypt(&self.get_nonce(), &self.body[..]);
         Some(Self {
-            body: body.ok()?.into(),
+            body: decrypt_bytes(&derive_key(link_key), self.get_nonce(), &self.body)?,
             ..*self
         })
     }
 
     /// A relay encrypts only bulletins from its splitter, and two bodies have different signatures.
-    fn get_nonce(&self) -> Nonce {
-        Nonce::from(std::array::from_fn(|index| self.signature.0[0][index]))
+    fn get_nonce(&self) -> [u8; 12] {
+        std::array::from_fn(|index| self.signature.0[0][index])
     }
 }
 
@@ -124,8 +121,8 @@ fn get_key_id(key: PublicKey) -> [u8; 4] {
     std::array::from_fn(|index| key.0[index])
 }
 
-fn create_cipher(link_key: &[u8; 32]) -> ChaCha20Poly1305 {
-    ChaCha20Poly1305::new(&blake3::derive_key("proofcast 4 bulletin", link_key).into())
+fn derive_key(link_key: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("proofcast 4 bulletin", link_key)
 }
 
 #[cfg(test)]

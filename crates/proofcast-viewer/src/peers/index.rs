@@ -24,6 +24,7 @@ pub(super) struct Neighbor {
     pub is_reachable: bool,
     pub is_confirmed: bool,
     pub is_receive_only: bool,
+    pub has_challenged_address: bool,
 }
 
 impl PeerIndex {
@@ -61,6 +62,7 @@ impl PeerIndex {
                 is_reachable: peer.is_reachable(),
                 is_confirmed: peer.is_confirmed(),
                 is_receive_only: peer.entry().is_receive_only,
+                has_challenged_address: peer.has_challenged_address(),
             })
         });
         match (self.neighbor_slots.binary_search(&slot), neighbor) {

@@ -201,11 +201,15 @@ impl PeerTable {
 
     /// A minority of false challenges cannot make the NAT look symmetric.
     pub fn get_nat_behavior(&self) -> NatBehavior {
-        let neighbors = self
-            .list_reachable_neighbors()
-            .filter_map(|slot| self.get_peer(slot));
-        match neighbors
-            .map(|peer| if peer.has_challenged_address() { 1 } else { -1 })
+        match (self.index.neighbors().iter())
+            .filter(|neighbor| neighbor.is_reachable)
+            .map(|neighbor| {
+                if neighbor.has_challenged_address {
+                    1
+                } else {
+                    -1
+                }
+            })
             .sum::<i32>()
         {
             1.. => NatBehavior::Symmetric,
@@ -526,6 +530,7 @@ impl PeerTable {
     /// Returns the teammate after deriving its link.
     fn get_linked_peer(&mut self, slot: Slot) -> Option<&mut Peer> {
         let peer = self.peers.get_mut(usize::from(slot.0))?.as_mut()?;
+        peer.prefetch_fields();
         if peer.link().is_none() {
             let ((_, own_nonce), entry) = (self.own_entry?, peer.entry());
             let mut link = Link::between_peers(

@@ -90,6 +90,20 @@ impl Peer {
         self.accepts_bursts && !self.entry.is_bounded && self.is_reachable()
     }
 
+    /// Reads what a datagram needs after its MAC. A mesh's table exceeds the CPU's cache, and these
+    /// misses then overlap with that of the link's key.
+    pub(super) fn prefetch_fields(&self) {
+        let entry = &self.entry;
+        std::hint::black_box((
+            (self.address.port(), self.last_received_at.is_some()),
+            (
+                entry.peer_id.0[0],
+                entry.is_receive_only,
+                entry.account_seal.is_some(),
+            ),
+        ));
+    }
+
     pub(super) fn next_hello_at(&self) -> Time {
         self.next_hello_at
     }

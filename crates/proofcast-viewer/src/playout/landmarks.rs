@@ -225,9 +225,9 @@ impl Landmarks {
                 precedes_gap: false,
             });
         }
-        let retained_count = (self.history)
-            .partition_point(|packet| self.played_duration - packet.played_duration <= RETENTION);
-        self.history.truncate(retained_count);
+        let is_expired =
+            |packet: &mut PlayedPacket| self.played_duration - packet.played_duration > RETENTION;
+        while self.history.pop_back_if(is_expired).is_some() {}
         self.end_position = position + packets.len() as u64;
         self.end_sealed_at = sealed_at;
         self.last_packet = packets.last_chunk().copied();
