@@ -23,12 +23,16 @@ static ProofcastResult print_status(const ProofcastViewer *viewer) {
 
 static ProofcastResult run_command(const ProofcastViewer *viewer, const char *line) {
   static const char ticket_prefix[] = "ticket ";
+  char rendition[64] = "";
   uint32_t max_upload_kbps = PROOFCAST_UNLIMITED_UPLOAD;
   if (strcmp(line, "status\n") == 0) {
     return print_status(viewer);
   }
   if (strcmp(line, "upload unlimited\n") == 0 || sscanf(line, "upload %" SCNu32, &max_upload_kbps) == 1) {
     return proofcast_set_max_upload(viewer, max_upload_kbps);
+  }
+  if (sscanf(line, "rendition %63s", rendition) == 1 || strcmp(line, "rendition\n") == 0) {
+    return proofcast_set_max_rendition(viewer, rendition);
   }
   if (strncmp(line, ticket_prefix, strlen(ticket_prefix)) == 0) {
     return proofcast_renew_ticket(viewer, line + strlen(ticket_prefix));

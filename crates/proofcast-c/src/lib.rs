@@ -161,6 +161,34 @@ pub unsafe extern "C" fn proofcast_set_max_upload(
     })
 }
 
+/// Limits a ladder to the rendition `name`, as for a small screen or to save data. Null or an empty
+/// string removes the limit. The status lists the names. The viewer switches at a keyframe.
+///
+/// # Safety
+///
+/// `viewer` is null or running. `name` is null or a string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn proofcast_set_max_rendition(
+    viewer: *const ProofcastViewer,
+    name: *const c_char,
+) -> ProofcastResult {
+    report_errors(|| {
+        // SAFETY: the caller guarantees each pointer.
+        let (handle, name) = unsafe {
+            let name = (!name.is_null()).then(|| read_string(name, "name"));
+            (read_viewer(viewer)?, name.transpose()?)
+        };
+        let name = (name.filter(|text| !text.is_empty()))
+            .map(|text| {
+                text.parse()
+                    .map_err(|cause| Error::from_argument("name", cause))
+            })
+            .transpose()?;
+        handle.viewer.controller().set_max_rendition(name);
+        Ok(())
+    })
+}
+
 /// Reports a move to another network, as from Wi-Fi to mobile data. The viewer then replaces its
 /// connections and measures its uplink at once, instead of after its timeouts.
 ///

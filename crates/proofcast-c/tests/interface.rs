@@ -54,6 +54,7 @@ fn invalid_arguments_are_named() {
             proofcast_get_status(null(), null_mut(), null_mut()),
             proofcast_renew_ticket(null(), c"ticket".as_ptr()),
             proofcast_set_max_upload(null(), 0),
+            proofcast_set_max_rendition(null(), null()),
             proofcast_report_network_change(null()),
         ] {
             assert_invalid(result, "`viewer` is invalid: the pointer is null");

@@ -1,10 +1,9 @@
 //! The demo's stream for browsers: two more splitters on the same feed, and a gateway with the page.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::Result;
-use proofcast_local::{Feed, LocalBroadcast, Process, allocate_address};
+use proofcast_local::{LocalBroadcast, Process, allocate_address};
 
 use crate::gateway::PAGE_FILES;
 
@@ -15,7 +14,7 @@ pub struct BrowserDemo {
 
 impl BrowserDemo {
     /// Prints the page's URL. Without a built package it prints how to build one, and returns `None`.
-    pub fn start(feed: Arc<Feed>) -> Result<Option<Self>> {
+    pub fn start(source: &LocalBroadcast) -> Result<Option<Self>> {
         let program = std::env::current_exe()?;
         let Some(directory) = find_package(&program) else {
             println!(
@@ -24,7 +23,7 @@ impl BrowserDemo {
             return Ok(None);
         };
         let mut broadcast = LocalBroadcast::new(program, 2)?;
-        broadcast.feed = feed;
+        (broadcast.feed, broadcast.low_feed) = (source.feed.clone(), source.low_feed.clone());
         let address = allocate_address()?;
         let config_path = broadcast.get_path("splitter.toml");
         let config = std::fs::read_to_string(&config_path)?;

@@ -15,6 +15,7 @@ impl Demo {
             .viewers
             .iter()
             .chain(&self.cache_only_viewer)
+            .chain(&self.switching_viewer)
             .map(LocalViewer::get_output_check);
         let foreign_count: usize = checks.map(|check| check.foreign_packet_count).sum();
         ensure!(

@@ -2,13 +2,14 @@
 
 mod browsers;
 mod checks;
+mod ladder;
 mod tasks;
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use proofcast_local::{LocalAttacker, LocalBroadcast, LocalViewer};
+use proofcast_local::{Feed, LocalAttacker, LocalBroadcast, LocalViewer};
 use proofcast_node::input::{InputUrl, open_input};
 use proofcast_proto::PACKET_SIZE;
 use proofcast_splitter::SplitterRole;
@@ -57,6 +58,8 @@ pub struct Arguments {
 struct Demo {
     attackers: Vec<(&'static str, LocalAttacker)>,
     cache_only_viewer: Option<LocalViewer>,
+    /// Only the bundled clip has a ladder.
+    switching_viewer: Option<LocalViewer>,
     browsers: Option<BrowserDemo>,
     broadcast: LocalBroadcast,
     /// The false accusations that the killed splitter had rejected.
@@ -81,9 +84,13 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let _cache = broadcast.start_cache(|_, _| {})?;
     let clip_path = broadcast.get_path("demo.ts");
     std::fs::write(&clip_path, proofcast_media::DEMO_CLIP)?;
+    if arguments.input.is_none() {
+        broadcast.low_feed = Some(Feed::new()?.into());
+    }
     let mut demo = Demo {
         attackers: Vec::new(),
         cache_only_viewer: None,
+        switching_viewer: None,
         browsers: None,
         broadcast,
         earlier_accusation_count: 0,
@@ -108,6 +115,7 @@ impl Demo {
         stop_sender: Sender<anyhow::Error>,
     ) -> Result<()> {
         self.start_nodes(arguments.viewer_count)?;
+        let low_feed_guard = self.start_low_feed(stop_sender.clone())?;
         let (feed_guard, feed_stop) = oneshot::channel();
         let feed_thread = spawn_task(
             stop_sender,
@@ -126,11 +134,13 @@ impl Demo {
         self.started_at = Instant::now();
         self.play_until(arguments.duration.mul_f64(ATTACK_FRACTION))?;
         self.run_attack(arguments.attacker_count)?;
+        self.run_switch("low")?;
         self.play_until(arguments.duration.mul_f64(FAILOVER_FRACTION))?;
         self.run_failover().context("promise 5 is broken")?;
+        self.run_switch("high")?;
         self.play_until(arguments.duration)?;
         self.print_cache_result();
-        drop(feed_guard);
+        drop((feed_guard, low_feed_guard));
         ensure!(feed_thread.join().is_ok(), "the feed thread panicked");
         println!();
         self.check_authenticity()?;
@@ -155,6 +165,7 @@ impl Demo {
         }
         println!("Starting an HTTP cache, and one more viewer that can reach only that cache");
         self.cache_only_viewer = Some(self.broadcast.start_cache_only_viewer()?);
+        self.start_switching_viewer()?;
         let LocalBroadcast {
             viewers, splitters, ..
         } = &self.broadcast;
@@ -163,6 +174,9 @@ impl Demo {
             "  For mpv or VLC:    http://{}/stream.ts",
             viewers[0].http_address
         );
+        if let Some(viewer) = &self.switching_viewer {
+            println!("  Switching player:  http://{}/", viewer.http_address);
+        }
         for (label, index) in [
             ("Dashboard:", ACTIVE_EDGE),
             ("Standby dashboard:", STANDBY_EDGE),
@@ -170,7 +184,7 @@ impl Demo {
         ] {
             println!("  {label:<18} http://{}/", splitters[index].admin_address);
         }
-        self.browsers = BrowserDemo::start(self.broadcast.feed.clone())?;
+        self.browsers = BrowserDemo::start(&self.broadcast)?;
         println!();
         Ok(())
     }

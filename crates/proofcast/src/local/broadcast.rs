@@ -20,6 +20,8 @@ pub struct LocalBroadcast {
     pub viewers: Vec<LocalViewer>,
     pub splitters: Vec<LocalSplitter>,
     pub feed: Arc<Feed>,
+    /// With it the stream is a ladder, of this rendition `low` and of `feed` as `high`.
+    pub low_feed: Option<Arc<Feed>>,
     program: PathBuf,
     process_count: usize,
     /// Never accepts, like a splitter behind a firewall.
@@ -36,6 +38,7 @@ impl LocalBroadcast {
                 .map(|_| LocalSplitter::new())
                 .collect::<Result<_>>()?,
             feed: Arc::new(Feed::new()?),
+            low_feed: None,
             program,
             process_count: 0,
             unresponsive_listener: TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?,
@@ -162,7 +165,14 @@ impl LocalBroadcast {
         }
         let input_address = self.splitters[index].input_address;
         self.feed.add_destination(input_address);
-        self.spawn_splitter_with_input(index, &format!("udp://{input_address}"))
+        let Some(low_feed) = &self.low_feed else {
+            return self.spawn_splitter_with_input(index, &format!("udp://{input_address}"));
+        };
+        let low_address = allocate_address()?;
+        low_feed.add_destination(low_address);
+        let renditions =
+            format!("--rendition low=udp://{low_address} --rendition high=udp://{input_address}");
+        self.spawn_splitter_with(index, &format!("--config splitter.toml {renditions}"))
     }
 
     pub fn spawn_splitter_with_input(&mut self, index: usize, input_url: &str) -> Result<()> {
@@ -208,10 +218,12 @@ impl LocalBroadcast {
         Ok(link)
     }
 
-    fn spawn_viewer(&mut self, arguments: &str) -> Result<LocalViewer> {
+    /// Starts `proofcast watch ARGUMENTS`. The viewer is not added to `viewers`.
+    pub fn spawn_viewer(&mut self, arguments: &str) -> Result<LocalViewer> {
         let http_address = allocate_address()?;
         let process = self.spawn_command(&format!("watch --http {http_address} {arguments}"))?;
-        LocalViewer::attach(process, http_address, self.feed.clone())
+        let feeds = [&self.feed].into_iter().chain(&self.low_feed);
+        LocalViewer::attach(process, http_address, feeds.cloned().collect())
     }
 
     /// `behavior` is the value of `--behavior`, and any further arguments.

@@ -25,7 +25,7 @@ pub struct History {
 }
 
 impl Feed {
-    pub(crate) fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         Ok(Self {
             socket: UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?,
             destinations: Mutex::default(),

@@ -110,11 +110,11 @@ impl LocalSplitter {
 }
 
 impl LocalViewer {
-    /// Waits for the viewer's HTTP port, and starts a thread that checks `/stream.ts` against `feed`.
+    /// Waits for the viewer's HTTP port, and starts a thread that checks `/stream.ts` against `feeds`.
     pub(crate) fn attach(
         process: Process,
         http_address: SocketAddr,
-        feed: Arc<Feed>,
+        feeds: Vec<Arc<Feed>>,
     ) -> Result<Self> {
         let viewer = Self {
             process,
@@ -128,7 +128,7 @@ impl LocalViewer {
         std::thread::spawn(move || {
             let mut packet = [0; _];
             while output.read_exact(&mut packet).is_ok() {
-                lock_mutex(&output_check).check_packet(&packet, &lock_mutex(&feed.history));
+                lock_mutex(&output_check).check_rendition_packet(&packet, &feeds);
             }
         });
         Ok(viewer)
@@ -136,6 +136,12 @@ impl LocalViewer {
 
     pub fn get_status(&self) -> Result<ViewerStatus> {
         fetch_status(self.http_address)
+    }
+
+    /// Does what the player page's menu does. An empty `name` removes the limit.
+    pub fn set_max_rendition(&self, name: &str) -> Result<()> {
+        (HTTP_AGENT.put(format!("http://{}/api/max-rendition", self.http_address))).send(name)?;
+        Ok(())
     }
 
     /// Connects to `/stream.ts` as a player does.

@@ -1,6 +1,8 @@
 //! Compares a viewer's output with the source, packet by packet.
 
-use crate::feed::{History, Packet};
+use std::sync::Arc;
+
+use crate::feed::{Feed, History, Packet, lock_mutex};
 
 /// An output may start with copies of the PAT and the PMT from earlier in the source.
 const MAX_TABLE_PACKET_COUNT: usize = 8;
@@ -14,6 +16,8 @@ pub struct OutputCheck {
     pub discontinuity_count: usize,
     /// The source indices that the last packet can have. A source that loops leaves several.
     last_indices: Vec<usize>,
+    /// The rendition that has them.
+    feed_index: usize,
 }
 
 impl OutputCheck {
@@ -26,7 +30,25 @@ impl OutputCheck {
         self.last_indices.last().map_or(0, |index| index + 1)
     }
 
-    pub(crate) fn check_packet(&mut self, packet: &Packet, source: &History) {
+    /// Checks `packet` against the first of `feeds` that has it, starting at that of the last packet. A switch
+    /// counts as a discontinuity.
+    pub(crate) fn check_rendition_packet(&mut self, packet: &Packet, feeds: &[Arc<Feed>]) {
+        let has_packet = |index: &usize| {
+            let source = lock_mutex(&feeds[*index].history);
+            (self.last_indices.iter()).any(|last| source.get_packet(last + 1) == Some(packet))
+                || !source.find_indices(packet).is_empty()
+        };
+        let mut indices = (self.feed_index..feeds.len()).chain(0..self.feed_index);
+        if let Some(index) = indices
+            .find(has_packet)
+            .filter(|index| *index != self.feed_index)
+        {
+            (self.feed_index, self.last_indices) = (index, Vec::new());
+        }
+        self.check_packet(packet, &lock_mutex(&feeds[self.feed_index].history));
+    }
+
+    fn check_packet(&mut self, packet: &Packet, source: &History) {
         self.last_indices.retain_mut(|index| {
             *index += 1;
             source.get_packet(*index) == Some(packet)

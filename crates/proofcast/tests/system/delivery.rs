@@ -134,6 +134,8 @@ fn demo_keeps_every_promise() -> Result<()> {
         "IGNORED",
         "TAKEOVER",
         "CACHE",
+        "changed to rendition low",
+        "changed to rendition high",
         "8 of 8 viewers",
         "All five promises held.",
     ] {
