@@ -94,6 +94,14 @@ ProofcastResult proofcast_renew_ticket(const ProofcastViewer *viewer, const char
 // `viewer` is null or running.
 ProofcastResult proofcast_set_max_upload(const ProofcastViewer *viewer, uint32_t max_upload_kbps);
 
+// Limits a ladder to the rendition `name`, as for a small screen or to save data. Null or an empty
+// string removes the limit. The status lists the names. The viewer switches at a keyframe.
+//
+// # Safety
+//
+// `viewer` is null or running. `name` is null or a string.
+ProofcastResult proofcast_set_max_rendition(const ProofcastViewer *viewer, const char *name);
+
 // Reports a move to another network, as from Wi-Fi to mobile data. The viewer then replaces its
 // connections and measures its uplink at once, instead of after its timeouts.
 //

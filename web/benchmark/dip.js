@@ -44,7 +44,7 @@ function createLinks() {
 /** Noise keeps each encoder at its bitrate. The height tells the renditions apart. */
 function startLadder() {
   const labels = BITRATES_KBPS.map((_, index) => `[v${index}]`);
-  const scales = labels.map((label, index) => `${label}scale=320:${120 + 20 * index}[s${index}]`);
+  const scales = labels.map((label, index) => `${label}scale=320:${120 + 20 * index},setsar=1[s${index}]`);
   const filter = `testsrc2=size=320x180:rate=25,noise=alls=60:allf=t,split=${labels.length}${labels.join("")};${scales.join(";")}`;
   const tracks = BITRATES_KBPS.map((kbps, index) => `-map [s${index}] -b:v:${index} ${kbps * 0.93}k -maxrate:v:${index} ${kbps * 0.93}k -bufsize:v:${index} ${kbps / 2}k`);
   const path = join(broadcast.directory, "ladder.ts");

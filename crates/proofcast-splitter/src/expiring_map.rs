@@ -40,6 +40,10 @@ impl<Key: Eq + Hash, Value> ExpiringMap<Key, Value> {
         self.current.insert(key, value);
     }
 
+    pub fn get(&self, key: &Key) -> Option<&Value> {
+        self.current.get(key).or_else(|| self.previous.get(key))
+    }
+
     pub fn remove(&mut self, key: &Key) -> Option<Value> {
         self.current.remove(key).or(self.previous.remove(key))
     }

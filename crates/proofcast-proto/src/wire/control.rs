@@ -128,6 +128,8 @@ pub enum Notice {
     /// Asks the viewer to try these processes of the group, which may have the media that this one lacks.
     /// Unlike after [`Self::Redirect`], it is still served.
     Trial(Vec<SocketAddr>),
+    /// Asks a monitor to switch to this rendition, which has a team without one.
+    MonitoredRendition(RenditionIndex),
 }
 
 /// Corrects the match number that a viewer got from a splitter which was cut off from the store.

@@ -249,6 +249,54 @@ fn failover_at_any_point_of_a_switch_repeats_no_frame() {
 }
 
 #[test]
+fn failover_or_loss_of_a_group_in_a_wave_of_switches_skips_and_repeats_no_frame() {
+    for (delay_ms, is_group_lost) in [0, 160, 240, 400].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        let groups = [CORE, ("edge", 1, false)];
+        let mut network = LadderNetwork::start(&groups[..=usize::from(is_group_lost)], 0, |_| {});
+        for is_draining in [is_group_lost, false] {
+            let now = network.now;
+            network.splitters[0].handle_command(now, Command::SetDraining(is_draining));
+            network.run_for(520);
+            let count = 2 * TEAM_SIZE - network.viewers.len();
+            network.add_viewers(count);
+            network.run_for(3_000);
+        }
+        let get_target = |index: usize| (index + 2) % 3;
+        let frame_count = FRAMES_PER_KEYFRAME - network.frame_count % FRAMES_PER_KEYFRAME;
+        (0..2 * TEAM_SIZE).for_each(|index| network.set_limit(index, get_target(index)));
+        network.run_for(u64::from(frame_count) * FRAME_INTERVAL_MS + delay_ms);
+        match is_group_lost {
+            true => _ = network.stopped_indices.insert(2),
+            false => network.active_index = 1,
+        }
+        network.run_for(10_000);
+        for index in 0..2 * TEAM_SIZE {
+            let renditions = network.list_gapless_renditions(index);
+            assert_eq!(
+                (renditions.first(), renditions.last()),
+                (Some(&(index % 3)), Some(&get_target(index))),
+                "viewer {index}, {delay_ms} ms, {is_group_lost}"
+            );
+        }
+        assert_eq!(network.list_banned_peers(), []);
+    }
+}
+
+#[test]
+fn every_team_with_relays_gets_a_monitor() {
+    let mut network = LadderNetwork::start(&[CORE], 3 * 8, |_| {});
+    network.configure_viewer = |_, config| {
+        let (root_key, key) = (SecretKey::from_bytes(&[1; 32]), config.identity.public_key());
+        config.monitor_credential = Some(Certificate::issue(&root_key, Role::Monitor, key));
+    };
+    network.add_viewers(4);
+    network.run_for(14_000);
+    let mut renditions = Vec::from_iter((24..28).map(|index| network.list_gapless_renditions(index)));
+    renditions.sort();
+    assert_eq!(renditions, [vec![2], vec![2], vec![2, 0], vec![2, 1]]);
+}
+
+#[test]
 fn edge_serves_every_rendition_and_its_teams_keep_theirs_at_another_group() {
     let mut network = LadderNetwork::start(&[CORE, ("edge", 1, false)], 0, |_| {});
     for is_draining in [true, false] {

@@ -37,6 +37,7 @@ pub struct Membership {
     connections: ConnectionTable,
     notices: NoticeTable,
     placement: Placement,
+    rises: super::rise_budget::RiseBudget,
     redirects: RedirectLimiter,
     remote_sessions: RemoteSessions,
     newcomers: Newcomers,
@@ -50,6 +51,7 @@ impl Membership {
     pub fn new(config: &SplitterConfig, seed: [u8; 32]) -> Self {
         Self {
             members: MemberTable::default(),
+            rises: Default::default(),
             connections: ConnectionTable::default(),
             notices: NoticeTable::default(),
             placement: Placement::new(config),

@@ -22,6 +22,7 @@ mod prefix_budget;
 mod prefix_table;
 mod redirect_limiter;
 mod remote_sessions;
+mod rise_budget;
 mod shard_lags;
 mod source_address;
 mod team_layout;

@@ -10,11 +10,8 @@ const BIN_DURATION: Duration = millis(20);
 /// The log spans 700 ms, so it follows a fall of the link's rate within that time.
 const BIN_COUNT: i64 = 35;
 
-/// The peak rate is that of 300 ms, which jitter and the driver's batches change by under a tenth.
-const WINDOW_BIN_COUNT: i64 = 15;
-
-/// So the fullest window exceeds the rate of a full link by about this factor.
-const PEAK_BIAS: f64 = 1.08;
+/// Jitter and the driver's batches put about this much more than its duration into the fullest window.
+const WINDOW_BIAS: Duration = millis(24);
 
 pub(super) struct ArrivalLog {
     /// A ring of bins, each with its index since time 0 and its byte count.
@@ -41,16 +38,16 @@ impl ArrivalLog {
         }
     }
 
-    pub fn get_peak_kbps(&self, now: Time) -> f64 {
-        let last = get_bin_index(now);
-        let peak_size = (last - BIN_COUNT + WINDOW_BIN_COUNT..=last)
-            .map(|end| {
-                (0..WINDOW_BIN_COUNT)
-                    .map(|age| self.get_size(end - age))
-                    .sum()
-            })
-            .fold(0.0, f64::max);
-        peak_size / PEAK_BIAS / 125.0 / (BIN_DURATION * WINDOW_BIN_COUNT as u32).as_secs_f64()
+    /// Returns the highest rate over any `window`.
+    pub fn get_peak_kbps(&self, now: Time, window: Duration) -> f64 {
+        let (last, length) = (get_bin_index(now), window.div_duration_f64(BIN_DURATION) as i64);
+        let (mut size, mut peak_size) = (0.0, 0.0);
+        for index in last - BIN_COUNT + 1..=last {
+            let expired = Some(index - length).filter(|index| last - index < BIN_COUNT);
+            size += self.get_size(index) - expired.map_or(0.0, |index| self.get_size(index));
+            peak_size = size.max(peak_size);
+        }
+        peak_size / 125.0 / (window + WINDOW_BIAS).as_secs_f64()
     }
 
     fn get_size(&self, index: i64) -> f64 {

@@ -24,6 +24,12 @@ const INITIAL_DOWNLINK_KBPS: f64 = 2_800.0;
 const ENTRY_HEADROOM: f64 = 1.6;
 const MIN_HEADROOM: f64 = 1.5;
 
+/// One probe in ten reads lower than the link's rate by this factor.
+const PROBE_TOLERANCE: f64 = 1.1;
+
+/// The rate of a full link is measured over this time, which outlasts jitter and the gap between blocks.
+const RATE_WINDOW: Duration = millis(300);
+
 /// A longer delay of a pong is a queue, and not jitter.
 const MIN_QUEUE_DELAY: Duration = millis(60);
 
@@ -55,8 +61,9 @@ pub(crate) struct RateController {
     /// The newest first.
     periods: VecDeque<Period>,
     skipped_chunk_count: u64,
-    /// Set by a pong that has met a queue, until the next tick.
-    has_queue: bool,
+    /// The longest queue that a pong has met since the last tick.
+    queue_delay: Duration,
+    pinged_at: Time,
     probe: Option<Probe>,
     probe_id: u8,
     /// The rendition of the last tick, and when that began.
@@ -116,7 +123,8 @@ impl RateController {
             fetches: ArrivalLog::new(),
             periods: VecDeque::new(),
             skipped_chunk_count: 0,
-            has_queue: false,
+            queue_delay: Duration::ZERO,
+            pinged_at: Time::MIN,
             probe: None,
             probe_id: 0,
             current: None,
@@ -151,6 +159,7 @@ impl RateController {
     pub fn record_datagram(&mut self, now: Time, size: usize) {
         if self.ceiling.is_some() {
             self.datagrams.record_bytes(now..now, size);
+            (self.probe.iter_mut()).for_each(|probe| probe.record_bytes(size));
         }
     }
 
@@ -162,7 +171,7 @@ impl RateController {
 
     /// Records how long a pong has waited in the downlink's queue.
     pub fn record_queue_delay(&mut self, delay: Duration) {
-        self.has_queue |= delay >= MIN_QUEUE_DELAY;
+        self.queue_delay = self.queue_delay.max(delay);
     }
 
     pub fn record_padding(&mut self, now: Time, id: u8, sent_at: Time) {
@@ -182,8 +191,10 @@ impl RateController {
         if self.current.replace(view.current) != Some(view.current) {
             (self.entered_at, self.busy_at) = (now, now);
         }
-        let is_lagging = self.record_lag(&view) || view.is_late();
-        let has_queue = std::mem::take(&mut self.has_queue);
+        let lag_rise = self.record_lag(&view);
+        let is_lagging = lag_rise > MIN_LAG_RISE || view.is_late();
+        let queue_delay = std::mem::take(&mut self.queue_delay);
+        let has_queue = queue_delay >= MIN_QUEUE_DELAY;
         let round_trip = view.round_trip.unwrap_or_default();
         if let Some(probe) = self.probe.take_if(|probe| probe.has_ended(now, round_trip)) {
             self.probed_at = now;
@@ -192,7 +203,7 @@ impl RateController {
         }
         let [datagram_kbps, fetch_kbps] = [&self.datagrams, &self.fetches].map(|log| {
             if is_lagging {
-                log.get_peak_kbps(now)
+                log.get_peak_kbps(now, RATE_WINDOW)
             } else {
                 0.0
             }
@@ -222,10 +233,24 @@ impl RateController {
         if !view.may_probe() {
             return None;
         }
-        match self.select_probe_rate(&view, is_starved) {
-            Some(rate_kbps) => Some(self.start_probe(now, rate_kbps)),
-            None => is_starved.then_some(RateAction::SendPing),
+        let is_tight = (lag_rise > MIN_LAG_RISE / 4 || queue_delay >= MIN_QUEUE_DELAY / 2) && self.is_tight(&view);
+        let is_doubtful = (is_tight && queue_delay >= MIN_QUEUE_DELAY / 2) || (is_starved && view.is_late());
+        if let Some(rate_kbps) = self.select_probe_rate(&view, is_starved, is_doubtful) {
+            return Some(self.start_probe(now, rate_kbps));
         }
+        let needs_ping = is_starved || (is_tight && now - self.pinged_at > LAG_PERIOD / 2);
+        needs_ping.then(|| {
+            self.pinged_at = now;
+            RateAction::SendPing
+        })
+    }
+
+    /// Returns whether no block has arrived fast enough to show the headroom of the current rendition.
+    fn is_tight(&self, view: &PlaybackView) -> bool {
+        let peaks = [&self.datagrams, &self.fetches].map(|log| log.get_peak_kbps(view.now, RATE_WINDOW / 5));
+        let bitrate_kbps = view.get_bitrate_kbps(view.current);
+        view.current > RenditionIndex::LOWEST
+            && (bitrate_kbps / 2.0..bitrate_kbps * MIN_HEADROOM).contains(&peaks.iter().sum())
     }
 
     /// Returns whether chunks keep missing their deadline, or are about to. Repeated datagrams can fill a link
@@ -242,8 +267,8 @@ impl RateController {
         (self.ceiling).map_or(RenditionIndex::LOWEST, |ceiling| ceiling.index)
     }
 
-    /// Returns whether the lag is rising.
-    fn record_lag(&mut self, view: &PlaybackView) -> bool {
+    /// Returns by how much the lag exceeds its usual peak.
+    fn record_lag(&mut self, view: &PlaybackView) -> Duration {
         if (self.periods.front()).is_none_or(|period| view.now - period.started_at >= LAG_PERIOD) {
             self.periods.truncate(LAG_PERIOD_COUNT - 1);
             self.periods.push_front(Period {
@@ -257,9 +282,7 @@ impl RateController {
         self.periods[0].peak_lag = self.periods[0].peak_lag.max(view.lag);
         self.periods[0].has_error |= view.skipped_chunk_count > previous_count;
         let peaks = self.periods.iter().skip(1).map(|period| period.peak_lag);
-        peaks
-            .min()
-            .is_some_and(|usual| view.lag > usual + MIN_LAG_RISE)
+        view.lag.saturating_sub(peaks.min().unwrap_or(Duration::MAX))
     }
 
     /// Takes a rate at which the link was full.
@@ -286,7 +309,7 @@ impl RateController {
     /// Returns the rate of a longer probe that is to follow at once.
     fn apply_probe(&mut self, view: &PlaybackView, result: ProbeResult) -> Option<f64> {
         if !result.is_lower_bound {
-            self.apply_capacity(view, result.rate_kbps);
+            self.apply_capacity(view, result.rate_kbps * PROBE_TOLERANCE);
         }
         self.downlink_kbps = Some(result.rate_kbps);
         let [possible, confirmed] = [result.rate_kbps, result.rate_kbps.min(result.tested_kbps)]
@@ -327,8 +350,8 @@ impl RateController {
         now - self.lowered_at < self.hold_duration
     }
 
-    /// Returns the rate to test now, if any.
-    fn select_probe_rate(&self, view: &PlaybackView, is_starved: bool) -> Option<f64> {
+    /// Returns the rate to test now, if any. `is_doubtful` asks whether the link carries the current rendition.
+    fn select_probe_rate(&self, view: &PlaybackView, is_starved: bool, is_doubtful: bool) -> Option<f64> {
         let is_late = is_starved && view.is_late();
         let (now, index) = (view.now, self.get_index());
         let get_needed_kbps = |index| view.get_bitrate_kbps(index) * ENTRY_HEADROOM;
@@ -346,9 +369,9 @@ impl RateController {
             None => MIN_PROBE_INTERVAL,
             Some(_) => (steady_duration / 3).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
         };
-        if now - self.probed_at < interval {
+        if now - self.probed_at < if is_doubtful { interval / 2 } else { interval } {
             None
-        } else if is_late && index == view.limit {
+        } else if is_doubtful && index == view.limit {
             Some(get_needed_kbps(view.current))
         } else {
             let rate_kbps = self.downlink_kbps.unwrap_or(INITIAL_DOWNLINK_KBPS);

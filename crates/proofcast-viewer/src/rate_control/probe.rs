@@ -6,7 +6,7 @@ use proofcast_proto::wire::{CHUNK_WIRE_SIZE, PaddingRequest};
 use proofcast_proto::{Time, millis};
 
 /// A probe occupies a link of the tested rate for this long, which outlasts jitter and a shaper's burst.
-const PROBE_DURATION: Duration = millis(120);
+const PROBE_DURATION: Duration = millis(150);
 
 /// Fewer datagrams give no rate.
 const MIN_DATAGRAM_COUNT: usize = 6;
@@ -20,8 +20,10 @@ const MIN_DISPERSION: Duration = millis(20);
 pub(super) struct Probe {
     request: PaddingRequest,
     requested_at: Time,
-    /// Each datagram's departure on the splitter's clock, and its arrival.
-    arrivals: Vec<(Time, Time)>,
+    /// Each datagram's departure on the splitter's clock, its arrival, and `received_size` at that time.
+    arrivals: Vec<(Time, Time, usize)>,
+    /// The bytes of all senders, because media shares the link with the padding.
+    received_size: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,6 +46,7 @@ impl Probe {
             request: PaddingRequest { id, datagram_count },
             requested_at: now,
             arrivals: Vec::new(),
+            received_size: 0,
         }
     }
 
@@ -51,15 +54,20 @@ impl Probe {
         self.request
     }
 
+    pub fn record_bytes(&mut self, size: usize) {
+        self.received_size += size;
+    }
+
+    /// Call it after [`Self::record_bytes`].
     pub fn record_datagram(&mut self, now: Time, id: u8, sent_at: Time) {
         if id == self.request.id && !self.is_complete() {
-            self.arrivals.push((sent_at, now));
+            self.arrivals.push((sent_at, now, self.received_size));
         }
     }
 
     pub fn has_ended(&self, now: Time, round_trip: Duration) -> bool {
         let active_at = match self.arrivals.last() {
-            Some((_, arrived_at)) => *arrived_at,
+            Some((_, arrived_at, _)) => *arrived_at,
             None => self.requested_at + round_trip + IDLE_TIMEOUT,
         };
         self.is_complete() || now - active_at > round_trip + IDLE_TIMEOUT
@@ -69,16 +77,17 @@ impl Probe {
     pub fn compute_result(&self) -> Option<ProbeResult> {
         let count = Some(self.arrivals.len()).filter(|count| *count >= MIN_DATAGRAM_COUNT)?;
         // A shaper passes the first datagrams at once, and jitter delays the last ones most.
-        let measured = &self.arrivals[count * 2 / 5..=count * 9 / 10];
-        let dispersion = measured[measured.len() - 1].1 - measured[0].1;
-        let departures = measured.iter().map(|(sent_at, _)| *sent_at);
+        let measured = &self.arrivals[count / 3..=count * 9 / 10];
+        let ((_, first_at, first_size), (_, last_at, last_size)) = (measured[0], *measured.last()?);
+        let dispersion = last_at - first_at;
+        let departures = measured.iter().map(|(sent_at, ..)| *sent_at);
         let send_duration = departures.clone().max()? - departures.min()?;
-        let compute_kbps = |count: usize, duration: Duration| {
-            (count * CHUNK_WIRE_SIZE) as f64 / 125.0 / duration.as_secs_f64()
+        let compute_kbps = |size: usize, duration: Duration| {
+            size as f64 / 125.0 / duration.as_secs_f64()
         };
         Some(ProbeResult {
-            rate_kbps: compute_kbps(measured.len() - 1, dispersion.max(MIN_DISPERSION)),
-            tested_kbps: compute_kbps(self.request.datagram_count.into(), PROBE_DURATION),
+            rate_kbps: compute_kbps(last_size - first_size, dispersion.max(MIN_DISPERSION)),
+            tested_kbps: compute_kbps(usize::from(self.request.datagram_count) * CHUNK_WIRE_SIZE, PROBE_DURATION),
             is_lower_bound: send_duration * 2 > dispersion || dispersion < MIN_DISPERSION,
         })
     }

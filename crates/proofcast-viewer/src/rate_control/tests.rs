@@ -18,6 +18,8 @@ struct Conditions {
     link_kbps: f64,
     /// What teammates add to the lag.
     team_delay: Duration,
+    /// How long the link queues each block, although it keeps up.
+    block_delay: Duration,
     /// The bytes that a shaper passes at once.
     burst_size: f64,
     /// The rate at which the splitter sends padding, or 0 if it sends none.
@@ -35,6 +37,7 @@ struct Outcome {
 const FAST_LINK: Conditions = Conditions {
     link_kbps: 50_000.0,
     team_delay: Duration::ZERO,
+    block_delay: Duration::ZERO,
     burst_size: 0.0,
     padding_kbps: 1e6,
 };
@@ -69,6 +72,16 @@ fn link_that_halves_every_4_s_makes_nothing_late_and_recovers_within_15_s() {
         assert!(outcome.max_lag < PLAY_DEADLINE * 3 / 4, "{outcome:?}");
         assert!(rendition == 3 && time_ms < end_ms + 15_000, "{outcome:?}");
     }
+}
+
+#[test]
+fn viewer_leaves_a_rendition_that_barely_fits_although_nothing_is_late() {
+    let outcome = run_viewer(3, 20_000, |time_ms| Conditions {
+        link_kbps: if time_ms < 9_000 { 50_000.0 } else { 7_000.0 },
+        block_delay: millis(40) * u32::from(time_ms >= 9_000),
+        ..FAST_LINK
+    });
+    assert_eq!(outcome.switches, [(10_000, 2)]);
 }
 
 #[test]
@@ -115,13 +128,13 @@ fn slow_or_missing_padding_changes_no_rendition() {
 }
 
 #[test]
-fn probes_take_under_2_percent_of_a_steady_link_and_nothing_at_the_top() {
+fn probes_take_under_3_percent_of_a_steady_link_and_nothing_at_the_top() {
     let outcome = run_viewer(1, 300_000, |_| Conditions {
         link_kbps: 3_000.0,
         ..FAST_LINK
     });
     let padding_kbps = (outcome.padding_count * CHUNK_WIRE_SIZE) as f64 / 125.0 / 300.0;
-    assert!((1.0..60.0).contains(&padding_kbps), "{padding_kbps}");
+    assert!((1.0..90.0).contains(&padding_kbps), "{padding_kbps}");
     assert_eq!(run_viewer(3, 30_000, |_| FAST_LINK).padding_count, 0);
 }
 
@@ -143,8 +156,12 @@ fn run_viewer(start: u8, duration_ms: u64, get_conditions: impl Fn(u64) -> Condi
             (time_ms as f64 - received_ms).min(TICK_MS as f64 * conditions.link_kbps / wire_kbps);
         let interval_index = received_ms as u64 / KEYFRAME_INTERVAL_MS;
         received_ms += gain_ms;
-        controller.record_datagram(now, (gain_ms * wire_kbps / 8.0) as usize);
+        // The padding of a probe precedes the media in the queue.
+        if padding.front().is_none_or(|entry| entry.0 > now) || conditions.padding_kbps < 1e6 {
+            controller.record_datagram(now, (gain_ms * wire_kbps / 8.0) as usize);
+        }
         while let Some((arrived_at, id, sent_at)) = padding.pop_front_if(|entry| entry.0 <= now) {
+            controller.record_datagram(now, CHUNK_WIRE_SIZE);
             controller.record_padding(arrived_at, id, sent_at);
         }
         if let Some((ceiling, _)) = controller.get_ceiling()
@@ -154,7 +171,7 @@ fn run_viewer(start: u8, duration_ms: u64, get_conditions: impl Fn(u64) -> Condi
             current = ceiling;
             outcome.switches.push((time_ms, current.0));
         }
-        let queue_delay = millis(time_ms - received_ms.round() as u64);
+        let queue_delay = millis(time_ms - received_ms.round() as u64) + conditions.block_delay;
         let lag = BASE_LAG + queue_delay + conditions.team_delay;
         outcome.max_lag = outcome.max_lag.max(lag);
         skipped_chunk_count += u64::from(lag > PLAY_DEADLINE);
@@ -169,7 +186,7 @@ fn run_viewer(start: u8, duration_ms: u64, get_conditions: impl Fn(u64) -> Condi
             round_trip: Some(millis(60)),
         });
         match action {
-            Some(RateAction::SendPing) if time_ms % 200 == 0 => {
+            Some(RateAction::SendPing) => {
                 controller.record_queue_delay(queue_delay)
             }
             Some(RateAction::RequestPadding(request)) if conditions.padding_kbps > 0.0 => {

@@ -61,6 +61,7 @@ impl SplitterSession {
             Notice::EpochStart(start) => self.handle_epoch_start(now, &start),
             Notice::RenditionStart(start) => self.handle_rendition_start(now, &start),
             Notice::RenditionKept => self.switch.record_answer(now),
+            Notice::MonitoredRendition(index) => self.monitor_rendition(index),
             Notice::NextEpoch(certificate) => self.follower.announce_epoch(&certificate),
             Notice::Route(route) => paths.set_route(route),
             Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),

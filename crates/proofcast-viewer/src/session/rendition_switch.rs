@@ -46,6 +46,12 @@ impl SplitterSession {
         self.switch.ceiling = ceiling;
     }
 
+    pub(super) fn monitor_rendition(&mut self, index: RenditionIndex) {
+        if self.monitor_credential.is_some() {
+            self.switch.ceiling = Some((index, RenditionReason::Limit));
+        }
+    }
+
     /// Returns the catalog, the current rendition and the user's limit, if the viewer has a choice.
     pub fn get_ladder(&self) -> Option<(&Catalog, RenditionIndex, RenditionIndex)> {
         let catalog = (self.follower.catalog()).filter(|it| it.renditions.rendition_count() > 1)?;

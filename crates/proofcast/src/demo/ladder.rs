@@ -51,7 +51,7 @@ impl Demo {
         })?;
         let status = viewer.get_status().context("a viewer has stopped")?;
         let probe_result = (status.downlink_kbps).map_or(String::new(), |rate_kbps| {
-            format!(", after a probe of {rate_kbps} kb/s")
+            format!(", after a probe has shown at least {rate_kbps} kb/s")
         });
         self.print_event(&format!(
             "SWITCH    one viewer has changed to rendition {name} at a keyframe{probe_result}; {} errored seconds",

@@ -127,6 +127,7 @@ impl Membership {
 
     /// Redirects monitors to the groups that have fewer per team.
     pub fn balance_monitors(&mut self, now: Time, directory: &Directory, outbox: &mut Outbox) {
+        self.spread_monitors(outbox);
         let (addresses, others): (Vec<_>, Vec<_>) = (directory.list_redirect_targets(now))
             .map(|record| (&record.addresses, Coverage::from(&record.status)))
             .unzip();

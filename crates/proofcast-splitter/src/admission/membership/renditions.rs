@@ -1,6 +1,8 @@
 //! Keeps teams open for each region and rendition, and moves members between renditions.
 
-use proofcast_proto::wire::RenditionRequest;
+use std::collections::BTreeMap;
+
+use proofcast_proto::wire::{Notice, RenditionRequest};
 use proofcast_proto::{Catalog, RenditionIndex, SessionId, Time};
 
 use super::Membership;
@@ -8,6 +10,9 @@ use crate::admission::placement::Assignment;
 use crate::admission::team_layout::{OpenTeams, TeamPool};
 use crate::outbox::Outbox;
 use crate::record::MemberRecord;
+
+/// A team with fewer viewers gets its blocks from the splitter, and so has no relay to monitor.
+const MIN_MONITORED_COUNT: usize = 8;
 
 /// A move to another rendition that has a team. No other change of the members may precede its application.
 pub struct RenditionSwitch {
@@ -63,14 +68,41 @@ impl Membership {
             &self.notices,
             &mut self.random,
         );
-        // A member that needs a lower rendition cannot wait. No member can move up and down faster than this.
-        let can_move = record.rendition < previous
-            || (!self
-                .placement
-                .shard_lags()
-                .is_overloaded(assignment.team_index)
-                && (self.placement).take_move_token(now, &self.members, assignment.team_index));
-        can_move.then_some(RenditionSwitch { record, assignment })
+        // A member that needs a lower rendition cannot wait. No member can move up and down faster than it rises.
+        if record.rendition > previous {
+            let (index, hash) = (assignment.team_index, record.placement_hash);
+            let member_count = self.members.teams()[index].member_count();
+            if self.placement.shard_lags().is_overloaded(index)
+                || !self.rises.take_token(now, hash, index, member_count)
+                || !self.placement.take_move_token(now, &self.members, index)
+            {
+                return None;
+            }
+            self.rises.record_rise(now, hash);
+        }
+        Some(RenditionSwitch { record, assignment })
+    }
+
+    /// Asks one monitor to leave a rendition with more monitors than teams, for one with fewer. Until it has
+    /// switched, every call selects the same monitor.
+    pub(super) fn spread_monitors(&self, outbox: &mut Outbox) {
+        let mut surpluses = BTreeMap::<RenditionIndex, isize>::new();
+        for team in self.members.teams() {
+            let has_relays = team.member_count() >= MIN_MONITORED_COUNT + team.monitor_count();
+            *surpluses.entry(team.rendition()).or_default() += team.monitor_count() as isize - isize::from(has_relays);
+        }
+        let Some((target, _)) = surpluses.iter().rfind(|(_, surplus)| **surplus < 0) else {
+            return;
+        };
+        if surpluses.values().all(|surplus| *surplus <= 0) {
+            return;
+        }
+        let monitors = (self.members.list_records()).filter(|record| {
+            record.is_monitor && surpluses[&record.rendition] > 0 && self.notices.contains_member(record.session)
+        });
+        if let Some(session) = monitors.map(|record| record.session).min() {
+            outbox.send_notice(session, Notice::MonitoredRendition(*target));
+        }
     }
 
     pub fn apply_switch(&mut self, now: Time, switch: RenditionSwitch, outbox: &mut Outbox) {
