@@ -198,6 +198,25 @@ fn switch_without_room_leaves_playback_intact() {
 }
 
 #[test]
+fn full_group_keeps_a_team_for_down_switches_and_loses_no_capacity() {
+    let mut network = LadderNetwork::start(&[CORE], 0, |config| {
+        (config.limits.team_capacity, config.limits.max_team_count) = (4, 4)
+    });
+    network.configure_viewer = |_, _| {};
+    network.add_viewers(14);
+    network.run_for(2_000);
+    network.set_limit(0, 0);
+    network.run_for(4_000);
+    assert_eq!(network.list_gapless_renditions(0), [2, 0]);
+    network.add_viewers(2);
+    network.run_for(2_000);
+    assert_eq!(
+        network.splitters[0].get_status(network.now).viewer_count,
+        16
+    );
+}
+
+#[test]
 fn empty_team_of_the_highest_rendition_keeps_no_viewer_out() {
     let network = LadderNetwork::start(&[CORE], 2, |config| {
         (config.limits.min_team_count, config.limits.max_team_count) = (2, 2)
@@ -250,7 +269,10 @@ fn failover_at_any_point_of_a_switch_repeats_no_frame() {
 
 #[test]
 fn failover_or_loss_of_a_group_in_a_wave_of_switches_skips_and_repeats_no_frame() {
-    for (delay_ms, is_group_lost) in [0, 160, 240, 400].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+    for (delay_ms, is_group_lost) in [0, 160, 240, 400]
+        .into_iter()
+        .flat_map(|ms| [(ms, false), (ms, true)])
+    {
         let groups = [CORE, ("edge", 1, false)];
         let mut network = LadderNetwork::start(&groups[..=usize::from(is_group_lost)], 0, |_| {});
         for is_draining in [is_group_lost, false] {
@@ -286,12 +308,16 @@ fn failover_or_loss_of_a_group_in_a_wave_of_switches_skips_and_repeats_no_frame(
 fn every_team_with_relays_gets_a_monitor() {
     let mut network = LadderNetwork::start(&[CORE], 3 * 8, |_| {});
     network.configure_viewer = |_, config| {
-        let (root_key, key) = (SecretKey::from_bytes(&[1; 32]), config.identity.public_key());
+        let (root_key, key) = (
+            SecretKey::from_bytes(&[1; 32]),
+            config.identity.public_key(),
+        );
         config.monitor_credential = Some(Certificate::issue(&root_key, Role::Monitor, key));
     };
     network.add_viewers(4);
     network.run_for(14_000);
-    let mut renditions = Vec::from_iter((24..28).map(|index| network.list_gapless_renditions(index)));
+    let mut renditions =
+        Vec::from_iter((24..28).map(|index| network.list_gapless_renditions(index)));
     renditions.sort();
     assert_eq!(renditions, [vec![2], vec![2], vec![2, 0], vec![2, 1]]);
 }

@@ -65,8 +65,9 @@ pub struct Applicant {
     pub is_monitor: bool,
     pub is_receive_only: bool,
     pub max_peer_count: Option<u16>,
-    /// The teams' layout selects it after the checks. The viewer gets a lower one if this has no room.
+    /// The teams' layout selects it after the checks. The viewer gets another if this has no room.
     pub rendition: RenditionIndex,
+    pub max_rendition: RenditionIndex,
     /// When the viewer last played, by its own account.
     pub played_at: Option<Time>,
 }
@@ -356,6 +357,7 @@ impl AdmissionController {
         };
         Ok(Applicant {
             rendition: RenditionIndex::LOWEST,
+            max_rendition: RenditionIndex::LOWEST,
             peer_id,
             account,
             placement_hash: compute_placement_hash(&self.placement_secret, peer_id, account),

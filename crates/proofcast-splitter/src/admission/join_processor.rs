@@ -254,7 +254,7 @@ impl JoinProcessor {
         {
             Ok(Decision::Resume(session)) => Ok(session),
             Ok(Decision::Admit(mut applicant)) => {
-                applicant.rendition = membership
+                (applicant.rendition, applicant.max_rendition) = membership
                     .placement()
                     .layout
                     .select_rendition(&request.join);

@@ -101,6 +101,7 @@ impl Membership {
             is_receive_only,
             max_peer_count,
             rendition,
+            max_rendition,
             played_at,
         } = applicant;
         if let Some(previous) = self.members.find_record(peer_id) {
@@ -161,7 +162,11 @@ impl Membership {
             nonce: self.random.random(),
             state: MemberState::default(),
         };
-        let renditions = Vec::from_iter(self.placement.layout.list_renditions(rendition));
+        let renditions = Vec::from_iter(
+            self.placement
+                .layout
+                .list_renditions(rendition, max_rendition),
+        );
         let vacancy = renditions.iter().find_map(|rendition| {
             record.rendition = *rendition;
             self.find_vacancy(&mut record, outbox)

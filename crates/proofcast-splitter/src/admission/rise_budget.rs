@@ -23,13 +23,20 @@ pub struct RiseBudget {
 impl RiseBudget {
     /// Returns whether the member may ask for one of the moves of a team of `member_count`. A team takes a
     /// quarter of its size in [`SETTLING_TIME`], and repetitions get at most three quarters of that.
-    pub fn take_token(&mut self, now: Time, placement_hash: u64, team_index: usize, member_count: usize) -> bool {
+    pub fn take_token(
+        &mut self,
+        now: Time,
+        placement_hash: u64,
+        team_index: usize,
+        member_count: usize,
+    ) -> bool {
         if self.rise_times.get(&placement_hash) < Some(&(now - REPETITION_INTERVAL)) {
             return true;
         }
         let capacity = (member_count / 8).max(2) as f64;
         let rate = capacity / 2.0 / SETTLING_TIME.as_secs_f64();
-        let bucket = (self.repetitions.entry(team_index)).or_insert(TokenBucket::new(rate, capacity));
+        let bucket =
+            (self.repetitions.entry(team_index)).or_insert(TokenBucket::new(rate, capacity));
         bucket.set_rate(now, rate, capacity);
         bucket.try_take(now, 1.0)
     }
@@ -48,9 +55,15 @@ mod tests {
         for (member_count, move_count) in [(10, 4), (400, 100)] {
             let mut budget = RiseBudget::default();
             (0..1_000).for_each(|hash| budget.record_rise(Time::ZERO, hash));
-            let times = (0..1_000).map(|hash| (hash, Time::ZERO + SETTLING_TIME * hash as u32 / 1_000));
-            let granted_count = times.filter(|(hash, now)| budget.take_token(*now, *hash, 0, member_count)).count();
-            assert!((move_count / 2..=move_count * 3 / 4).contains(&granted_count), "{granted_count}");
+            let times =
+                (0..1_000).map(|hash| (hash, Time::ZERO + SETTLING_TIME * hash as u32 / 1_000));
+            let granted_count = times
+                .filter(|(hash, now)| budget.take_token(*now, *hash, 0, member_count))
+                .count();
+            assert!(
+                (move_count / 2..=move_count * 3 / 4).contains(&granted_count),
+                "{granted_count}"
+            );
             let now = Time::ZERO + SETTLING_TIME;
             assert!((1_000..2_000).all(|hash| budget.take_token(now, hash, 0, member_count)));
         }

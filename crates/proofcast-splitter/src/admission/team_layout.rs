@@ -88,27 +88,33 @@ impl TeamLayout {
         self.catalog = Some(catalog);
     }
 
-    /// Returns the rendition in which the viewer of `join` should start.
-    pub fn select_rendition(&self, join: &Join) -> RenditionIndex {
+    /// Returns the rendition in which the viewer of `join` should start, and the highest that it accepts.
+    pub fn select_rendition(&self, join: &Join) -> (RenditionIndex, RenditionIndex) {
         let Some(catalog) = &self.catalog else {
-            return RenditionIndex::LOWEST;
+            return Default::default();
         };
         let max_name = join.max_rendition.as_deref().copied();
         let limit = catalog.find_limit(max_name);
+        // With fewer teams, a low start could take the last one, and nobody could rise.
+        let max_kbps = (join.max_bitrate_kbps).filter(|_| self.has_team_for_each_rendition());
         // One that is watching continues without a gap, and switches later. Any other has at most prefetched.
-        (join.played.as_ref().filter(|_| join.resume.is_some()))
+        let start = (join.played.as_ref().filter(|_| join.resume.is_some()))
             .map(|played| played.rendition)
             .filter(|played| *played <= limit && !catalog.is_stopped(*played))
-            .unwrap_or_else(|| catalog.select_start(max_name, join.max_bitrate_kbps))
+            .unwrap_or_else(|| catalog.select_start(max_name, max_kbps));
+        (start, limit)
     }
 
-    /// Yields the renditions up to `preferred` that a viewer could enter instead, best first.
+    /// Yields `preferred`, the lower renditions, and then the higher ones up to `limit`.
     pub fn list_renditions(
         &self,
         preferred: RenditionIndex,
+        limit: RenditionIndex,
     ) -> impl Iterator<Item = RenditionIndex> {
         let lower = RenditionIndex::list_all(preferred.as_usize()).rev();
-        std::iter::once(preferred).chain(lower.filter(|index| !self.is_stopped(*index)))
+        let higher = RenditionIndex::list_all(limit.as_usize() + 1).skip(preferred.as_usize() + 1);
+        std::iter::once(preferred)
+            .chain(lower.chain(higher).filter(|index| !self.is_stopped(*index)))
     }
 
     /// Replicates the active splitter's teams.
@@ -153,7 +159,12 @@ impl TeamLayout {
         {
             self.close_empty_team(members);
         }
+        let required_count =
+            1.max(self.limits.min_team_count as usize * usize::from(pool == self.get_main_pool()));
         while indices.len() < count {
+            if indices.len() >= required_count && self.is_rest_reserved(members, pool.rendition) {
+                break;
+            }
             let get_team = |index: &usize| {
                 (members.teams().get(*index)).filter(|team| team.member_count() > 0)
             };
@@ -224,6 +235,24 @@ impl TeamLayout {
             indices.insert(0, index);
             self.is_open[index] = true;
         }
+    }
+
+    /// Returns whether the closed teams are needed by the renditions below `rendition` that have no team, or
+    /// no member could switch down. They take newcomers too, so no capacity is lost.
+    fn is_rest_reserved(&self, members: &MemberTable, rendition: RenditionIndex) -> bool {
+        let lacks_team = |lower: &RenditionIndex| {
+            !self.is_stopped(*lower) && self.open_teams.keys().all(|pool| pool.rendition != *lower)
+        };
+        let reserved_count = RenditionIndex::list_all(rendition.as_usize())
+            .filter(lacks_team)
+            .count();
+        reserved_count > 0
+            && self.has_team_for_each_rendition()
+            && self.list_closed_teams(members).count() <= reserved_count
+    }
+
+    fn has_team_for_each_rendition(&self) -> bool {
+        self.get_main_pool().rendition.as_usize() < self.limits.max_team_count as usize
     }
 
     /// Frees an index, such as one that [`Limits::min_team_count`] has opened.

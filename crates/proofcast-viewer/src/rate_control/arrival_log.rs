@@ -40,7 +40,10 @@ impl ArrivalLog {
 
     /// Returns the highest rate over any `window`.
     pub fn get_peak_kbps(&self, now: Time, window: Duration) -> f64 {
-        let (last, length) = (get_bin_index(now), window.div_duration_f64(BIN_DURATION) as i64);
+        let (last, length) = (
+            get_bin_index(now),
+            window.div_duration_f64(BIN_DURATION) as i64,
+        );
         let (mut size, mut peak_size) = (0.0, 0.0);
         for index in last - BIN_COUNT + 1..=last {
             let expired = Some(index - length).filter(|index| last - index < BIN_COUNT);

@@ -233,8 +233,10 @@ impl RateController {
         if !view.may_probe() {
             return None;
         }
-        let is_tight = (lag_rise > MIN_LAG_RISE / 4 || queue_delay >= MIN_QUEUE_DELAY / 2) && self.is_tight(&view);
-        let is_doubtful = (is_tight && queue_delay >= MIN_QUEUE_DELAY / 2) || (is_starved && view.is_late());
+        let is_tight = (lag_rise > MIN_LAG_RISE / 4 || queue_delay >= MIN_QUEUE_DELAY / 2)
+            && self.is_tight(&view);
+        let is_doubtful =
+            (is_tight && queue_delay >= MIN_QUEUE_DELAY / 2) || (is_starved && view.is_late());
         if let Some(rate_kbps) = self.select_probe_rate(&view, is_starved, is_doubtful) {
             return Some(self.start_probe(now, rate_kbps));
         }
@@ -247,7 +249,8 @@ impl RateController {
 
     /// Returns whether no block has arrived fast enough to show the headroom of the current rendition.
     fn is_tight(&self, view: &PlaybackView) -> bool {
-        let peaks = [&self.datagrams, &self.fetches].map(|log| log.get_peak_kbps(view.now, RATE_WINDOW / 5));
+        let peaks = [&self.datagrams, &self.fetches]
+            .map(|log| log.get_peak_kbps(view.now, RATE_WINDOW / 5));
         let bitrate_kbps = view.get_bitrate_kbps(view.current);
         view.current > RenditionIndex::LOWEST
             && (bitrate_kbps / 2.0..bitrate_kbps * MIN_HEADROOM).contains(&peaks.iter().sum())
@@ -282,7 +285,8 @@ impl RateController {
         self.periods[0].peak_lag = self.periods[0].peak_lag.max(view.lag);
         self.periods[0].has_error |= view.skipped_chunk_count > previous_count;
         let peaks = self.periods.iter().skip(1).map(|period| period.peak_lag);
-        view.lag.saturating_sub(peaks.min().unwrap_or(Duration::MAX))
+        view.lag
+            .saturating_sub(peaks.min().unwrap_or(Duration::MAX))
     }
 
     /// Takes a rate at which the link was full.
@@ -351,7 +355,12 @@ impl RateController {
     }
 
     /// Returns the rate to test now, if any. `is_doubtful` asks whether the link carries the current rendition.
-    fn select_probe_rate(&self, view: &PlaybackView, is_starved: bool, is_doubtful: bool) -> Option<f64> {
+    fn select_probe_rate(
+        &self,
+        view: &PlaybackView,
+        is_starved: bool,
+        is_doubtful: bool,
+    ) -> Option<f64> {
         let is_late = is_starved && view.is_late();
         let (now, index) = (view.now, self.get_index());
         let get_needed_kbps = |index| view.get_bitrate_kbps(index) * ENTRY_HEADROOM;

@@ -82,12 +82,14 @@ impl Probe {
         let dispersion = last_at - first_at;
         let departures = measured.iter().map(|(sent_at, ..)| *sent_at);
         let send_duration = departures.clone().max()? - departures.min()?;
-        let compute_kbps = |size: usize, duration: Duration| {
-            size as f64 / 125.0 / duration.as_secs_f64()
-        };
+        let compute_kbps =
+            |size: usize, duration: Duration| size as f64 / 125.0 / duration.as_secs_f64();
         Some(ProbeResult {
             rate_kbps: compute_kbps(last_size - first_size, dispersion.max(MIN_DISPERSION)),
-            tested_kbps: compute_kbps(usize::from(self.request.datagram_count) * CHUNK_WIRE_SIZE, PROBE_DURATION),
+            tested_kbps: compute_kbps(
+                usize::from(self.request.datagram_count) * CHUNK_WIRE_SIZE,
+                PROBE_DURATION,
+            ),
             is_lower_bound: send_duration * 2 > dispersion || dispersion < MIN_DISPERSION,
         })
     }

@@ -186,9 +186,7 @@ fn run_viewer(start: u8, duration_ms: u64, get_conditions: impl Fn(u64) -> Condi
             round_trip: Some(millis(60)),
         });
         match action {
-            Some(RateAction::SendPing) => {
-                controller.record_queue_delay(queue_delay)
-            }
+            Some(RateAction::SendPing) => controller.record_queue_delay(queue_delay),
             Some(RateAction::RequestPadding(request)) if conditions.padding_kbps > 0.0 => {
                 outcome.padding_count += usize::from(request.datagram_count);
                 padding.extend((0..request.datagram_count).map(|index| {

@@ -100,20 +100,11 @@ fn documented_ladder_plays_each_rendition_and_survives_a_stopped_feed() -> Resul
                 "ffprobe -v error -analyzeduration 1M -show_entries stream=height:stream_tags=language {url}"
             );
             // ffprobe begins some segments back, which can be before the switch.
-            let mut report = String::new();
-            for _ in 0..10 {
-                report = run_shell(&broadcast, &script)?;
-                if report.contains(&format!("height={height}")) {
-                    break;
-                }
-                std::thread::sleep(std::time::Duration::from_secs(1));
-            }
-            assert!(
-                report.contains(&format!("height={height}"))
-                    && report.contains("language=en")
-                    && report.contains("language=de"),
-                "{url}: {report}"
-            );
+            let expected = [&format!("height={height}"), "language=en", "language=de"];
+            wait_until(&format!("{url} has {expected:?}"), || {
+                run_shell(&broadcast, &script)
+                    .is_ok_and(|report| expected.iter().all(|text| report.contains(text)))
+            })?;
         }
     }
     let renditions = broadcast.splitters[0].get_status()?.renditions;

@@ -53,7 +53,10 @@ impl Membership {
     ) -> Option<RenditionSwitch> {
         let mut record = self.members.get_record(session)?.clone();
         let previous = record.rendition;
-        let renditions = self.placement.layout.list_renditions(request.target);
+        let renditions = self
+            .placement
+            .layout
+            .list_renditions(request.target, request.target);
         let renditions = Vec::from_iter(renditions.take_while(|rendition| {
             *rendition != previous && (*rendition > previous) == (request.target > previous)
         }));
@@ -89,7 +92,8 @@ impl Membership {
         let mut surpluses = BTreeMap::<RenditionIndex, isize>::new();
         for team in self.members.teams() {
             let has_relays = team.member_count() >= MIN_MONITORED_COUNT + team.monitor_count();
-            *surpluses.entry(team.rendition()).or_default() += team.monitor_count() as isize - isize::from(has_relays);
+            *surpluses.entry(team.rendition()).or_default() +=
+                team.monitor_count() as isize - isize::from(has_relays);
         }
         let Some((target, _)) = surpluses.iter().rfind(|(_, surplus)| **surplus < 0) else {
             return;
@@ -98,7 +102,9 @@ impl Membership {
             return;
         }
         let monitors = (self.members.list_records()).filter(|record| {
-            record.is_monitor && surpluses[&record.rendition] > 0 && self.notices.contains_member(record.session)
+            record.is_monitor
+                && surpluses[&record.rendition] > 0
+                && self.notices.contains_member(record.session)
         });
         if let Some(session) = monitors.map(|record| record.session).min() {
             outbox.send_notice(session, Notice::MonitoredRendition(*target));

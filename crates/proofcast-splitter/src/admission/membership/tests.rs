@@ -42,6 +42,7 @@ impl Process {
         } = MemberRecord::create_numbered(number);
         let applicant = Applicant {
             rendition: Default::default(),
+            max_rendition: Default::default(),
             is_receive_only: false,
             max_peer_count: None,
             played_at: None,
