@@ -35,7 +35,7 @@ const PROMISED_MAXIMA: [(Metric, f64); 9] = [
 
 /// The expected failures. Each metric must be out of bounds in its file.
 const EXCEPTIONS: [(&str, Metric); 4] = [
-    // TCP's acknowledgments and the requests fill uplinks of 256 kb/s: journal/slow-uplinks.md.
+    // TCP's acknowledgments leave the lossy phones 95% to 98% from the cache: journal/phones-and-the-cache.md.
     ("limits/mostly_phones.toml", Metric::OnTimeRatio),
     // MISS-4: the flush exceeds the downlinks, which puts the file outside the envelope.
     ("limits/long_flushed_stall.toml", Metric::OnTimeRatio),

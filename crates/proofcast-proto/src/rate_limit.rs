@@ -8,6 +8,9 @@ use crate::time::millis;
 /// A viewer paces at this rate until it has measured its uplink.
 pub const INITIAL_UPLINK_KBPS: u32 = 5_000;
 
+/// A slower uplink serves less than half a stream, and its member's own requests would queue behind that.
+pub const MIN_SUPPLIER_KBPS: u32 = 1_500;
+
 /// The time constant with which a member's past usage is forgotten.
 const USAGE_DECAY_SECONDS: f64 = 3.0;
 

@@ -147,6 +147,7 @@ pub(super) fn request_quotas(context: &mut Context, behavior: &Behavior) -> Opti
 
 pub(super) fn subscribe_to_all_stripes(routes: &RouteSignal) -> Message {
     Message::Signal(Signal::Routes(RouteSignal {
+        declines_bursts: false,
         offer: routes.offer.clone(),
         subscriptions: (0..MAX_SLOT_COUNT).map(Slot).collect(),
     }))

@@ -157,9 +157,7 @@ fn symmetric_nat_quarter_passes() {
     run_passing_scenario("independent/symmetric_nat_quarter");
 }
 
-/// A regression since 0.2.0: the mesh changes to stripes, which have no routes yet. One class gets 98.96%.
 #[test]
-#[should_panic(expected = "FAIL on_time_ratio")]
 fn fast_class_outage_passes() {
     run_passing_scenario("independent/fast_class_outage");
 }
@@ -268,15 +266,13 @@ fn flushed_stall_fits_narrow_downlinks() {
     run_passing_scenario("independent/flushed_stall");
 }
 
-/// MISS-3: a narrow downlink also carries chunks twice, and falls behind in a flush.
 #[test]
-#[should_panic(expected = "MISS-3")]
 fn flushed_stall_leaves_every_viewer_99_percent() {
     for seed in [7001, 2, 3] {
         let plan = load_plan("independent/flushed_stall", &[format!("seed={seed}")]);
         let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
         let ratio = report.metrics[&Metric::ViewerOnTimeRatioMin];
-        assert!(ratio >= 0.99, "MISS-3: {ratio} with seed {seed}");
+        assert!(ratio >= 0.99, "a viewer gets {ratio} with seed {seed}");
     }
 }
 

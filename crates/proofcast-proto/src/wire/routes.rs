@@ -12,6 +12,8 @@ pub struct RouteSignal {
     pub offer: Option<StripeOffer>,
     /// The stripes that the recipient is to push to the sender.
     pub subscriptions: StripeSet,
+    /// Whether the recipient is to leave the sender out of its own bursts.
+    pub declines_bursts: bool,
 }
 
 /// The stripes that the sender can push to the recipient.

@@ -229,6 +229,7 @@ pub struct Pong {
     /// How long after a block is sealed its bursts are late.
     pub max_burst_delay_ms: u16,
     /// Every slot of the team is below this count.
+    /// It is 0 while the team needs no routes for stripes.
     pub slot_count: u16,
     /// How many members get turns.
     pub relay_count: u16,

@@ -26,8 +26,9 @@ const MIN_CAPACITY_FACTOR: f64 = 1.7;
 /// A team returns from stripes to the mesh once it exceeds both minima by this factor.
 const MESH_RETURN_MARGIN: f64 = 1.15;
 
-/// A change of mode costs traffic, so an overloaded splitter keeps a mesh down to this part of both minima.
-const OVERLOADED_MESH_MARGIN: f64 = 0.6;
+/// A mesh is kept down to this part of both minima while its members find their routes, and by an overloaded
+/// splitter, because a change of mode costs traffic.
+const HELD_MESH_MARGIN: f64 = 0.6;
 
 /// The part of a team's share of the splitter's uplink that its turns may take.
 const MAX_TURN_UPLINK_RATIO: f64 = 0.65;
@@ -99,6 +100,8 @@ pub struct PlanInput<'a> {
     pub is_loss_measured: bool,
     /// Whether the splitter's load budget is reduced. The plan then adds no turns.
     pub is_overloaded: bool,
+    /// Whether the members have not had the time to find the routes for stripes.
+    pub awaits_routes: bool,
 }
 
 /// The stream, and one team's share of the splitter's uplink.
@@ -214,7 +217,7 @@ pub fn plan_block(input: PlanInput) -> BlockPlan {
         .count();
     let margin = match input.previous_mode {
         DeliveryMode::Stripes => MESH_RETURN_MARGIN,
-        DeliveryMode::Mesh if input.is_overloaded => OVERLOADED_MESH_MARGIN,
+        DeliveryMode::Mesh if input.is_overloaded || input.awaits_routes => HELD_MESH_MARGIN,
         _ => 1.0,
     };
     // A direct feed needs no fallback, so it may take all of the uplink that is not reserved.

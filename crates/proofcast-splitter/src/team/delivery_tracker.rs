@@ -13,6 +13,9 @@ use super::relay_score::TurnResult;
 /// The weight of one turn in the team's loss estimate, which thus spans about six blocks.
 const LOSS_GAIN: f64 = 0.003;
 
+/// The same in the estimate that shows a mass failure within one block.
+const RECENT_LOSS_GAIN: f64 = 0.03;
+
 /// When more than this share of the evaluated relays fail, they have defected or crashed together.
 /// They are demoted at the first failure, because each further block would be incomplete too.
 const MASS_FAILURE_RATIO: f64 = 0.3;
@@ -23,6 +26,7 @@ pub struct DeliveryTracker {
     /// Oldest first.
     dispatches: Vec<Dispatch>,
     loss_ratio: f64,
+    recent_loss_ratio: f64,
     /// The turns that have been evaluated.
     turn_count: u32,
 }
@@ -38,7 +42,15 @@ pub struct Evaluation {
 impl DeliveryTracker {
     /// The share of a block's bursts that a typical member misses.
     pub fn loss_ratio(&self) -> f64 {
-        self.loss_ratio
+        match self.has_mass_failure() {
+            true => self.loss_ratio.max(self.recent_loss_ratio),
+            false => self.loss_ratio,
+        }
+    }
+
+    /// Returns whether more of the latest turns have failed than any parity covers.
+    pub fn has_mass_failure(&self) -> bool {
+        self.recent_loss_ratio > MASS_FAILURE_RATIO
     }
 
     /// Returns whether enough turns have been evaluated for [`Self::loss_ratio`], which they have not after a takeover.
@@ -97,8 +109,9 @@ impl DeliveryTracker {
             for (assignment, turn) in &outcome.turns {
                 if assignment.kind == ContentKind::Chunk {
                     self.turn_count = self.turn_count.saturating_add(1);
-                    self.loss_ratio +=
-                        (f64::from(!turn.was_delivered) - self.loss_ratio) * LOSS_GAIN;
+                    let loss = f64::from(!turn.was_delivered);
+                    self.loss_ratio += (loss - self.loss_ratio) * LOSS_GAIN;
+                    self.recent_loss_ratio += (loss - self.recent_loss_ratio) * RECENT_LOSS_GAIN;
                 }
             }
         }

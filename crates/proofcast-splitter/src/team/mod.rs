@@ -100,6 +100,8 @@ pub struct Team {
     /// When a queue last stood at the splitter.
     congested_at: Option<Time>,
     common_failure_at: Option<Time>,
+    /// When a mass failure last started a liveness check.
+    mass_failure_checked_at: Option<Time>,
     timers: TimerTable<Timer>,
     counts: MemberCounts,
 
@@ -145,6 +147,7 @@ impl Team {
             queue_delay: Duration::ZERO,
             congested_at: None,
             common_failure_at: None,
+            mass_failure_checked_at: None,
             timers: TimerTable::default(),
             counts: MemberCounts::default(),
 
@@ -339,7 +342,8 @@ impl Team {
             true => DeliveryMode::Stripes,
             false => self.turns.plan().mode,
         };
-        let slot_count = self.members.slot_count() as u16;
+        let has_routes = mode == DeliveryMode::Stripes || self.turns.needs_routes();
+        let slot_count = self.members.slot_count() as u16 * u16::from(has_routes);
         let member = self.members.get_mut(slot)?;
         member.set_ping_interval(ping_interval);
         Some(PingReply {
@@ -423,9 +427,12 @@ impl Team {
     /// Asks every member for a ping. Those that send none count as absent.
     /// It takes up to four datagrams for each, so it is skipped while the uplink is busy.
     pub fn start_liveness_check(&mut self, now: Time) {
-        if self.is_uplink_busy {
-            return;
+        if !self.is_uplink_busy {
+            self.check_liveness(now);
         }
+    }
+
+    fn check_liveness(&mut self, now: Time) {
         for member in self.members.values_mut() {
             member.record_presence(now, Presence::PingRequested);
         }
@@ -453,6 +460,7 @@ impl Team {
             self.counts.absent = (self.members.values())
                 .filter(|member| member.liveness().is_absent(now))
                 .count();
+            self.silence_absent_members(now);
         }
         self.publish_bulletins(now);
         for evaluation in self
@@ -470,6 +478,14 @@ impl Team {
                     });
                 }
             }
+        }
+        // A full team's pings would take seconds to show which of the relays are offline.
+        if self.turns.has_mass_failure()
+            && !self.was_congested(now)
+            && self.mass_failure_checked_at < Some(now - liveness::MAX_PING_INTERVAL)
+        {
+            self.mass_failure_checked_at = Some(now);
+            self.check_liveness(now);
         }
     }
 
@@ -570,6 +586,28 @@ impl Team {
                 session: member.session(),
                 signal: Signal::PingRequest,
             }));
+    }
+
+    /// Stops the turns of the members that have failed the liveness check of a mass failure, and the bursts to them.
+    fn silence_absent_members(&mut self, now: Time) {
+        // If nearly nobody answers, the splitter's own link has failed.
+        let is_own_failure =
+            self.was_congested(now) || self.counts.absent * 4 > self.members.len() * 3;
+        if is_own_failure || self.mass_failure_checked_at < Some(now - LIVENESS_CHECK_DURATION * 2)
+        {
+            return;
+        }
+        let absent = self.members.iter().filter(|(_, member)| {
+            member.liveness().is_absent(now) && member.round_trip() * 2 < LIVENESS_CHECK_DURATION
+        });
+        let slots = Vec::from_iter(absent.map(|(slot, _)| slot));
+        let has_outage = slots.len() as f64 > self.members.len() as f64 * OUTAGE_RATIO;
+        for slot in slots.into_iter().filter(|_| has_outage) {
+            self.update_member(now, slot, |member| {
+                member.record_presence(now, Presence::Silent);
+                member.mark_offline();
+            });
+        }
     }
 
     fn was_congested(&self, now: Time) -> bool {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use proofcast_proto::rate_limit::INITIAL_UPLINK_KBPS;
+use proofcast_proto::rate_limit::{INITIAL_UPLINK_KBPS, MIN_SUPPLIER_KBPS};
 use proofcast_proto::wire::{EdgeQuotas, NatBehavior};
 use proofcast_proto::{Slot, Time, millis};
 
@@ -14,9 +14,6 @@ use crate::slot_map::SlotMap;
 
 /// With 20% attackers, all of this many suppliers are hostile in one case in 10^11.
 const MIN_SUPPLIER_COUNT: usize = 16;
-
-/// A slower uplink serves less than half a stream, and its member's own requests would queue behind that.
-pub const MIN_SUPPLIER_KBPS: u32 = 1_500;
 
 /// A router keeps the entry of a former neighbor for this long.
 const NAT_TIMEOUT: Duration = millis(30_000);

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use proofcast_proto::millis;
+use proofcast_proto::rate_limit::MIN_SUPPLIER_KBPS;
 use proofcast_proto::wire::DeliveryMode;
 
 use super::block_plan::{
     BlockPlan, PlanInput, RelayProfile, TARGET_CAPACITY_FACTOR, TRAFFIC_FACTOR, TYPICAL_ROUND_TRIP,
     compute_burst_duration, find_median, find_median_miss_rate, find_weight_cap,
 };
-use super::neighbor_graph::MIN_SUPPLIER_KBPS;
 use crate::record::RelayState;
 use proofcast_cluster::MAX_PARITY_RATIO;
 
@@ -22,6 +22,9 @@ const MAX_DEMOTED_RATIO: f64 = 0.25;
 
 /// Slow members relay too until this share does, so 20% attackers get at most a third of the turns.
 const MIN_RELAY_RATIO: f64 = 0.6;
+
+/// Members that supply nobody relay only if together they add this part to the uplink of a few suppliers.
+const MIN_ADDED_UPLINK_RATIO: f64 = 0.25;
 
 /// An uplink counts as at most this many members' need, so the best links get few more turns in a small team.
 const MAX_UPLINK_FACTOR: f64 = 3.0;
@@ -60,18 +63,32 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
         (members.clone()).filter(|member| member.can_relay() && member.neighbor_count > 0),
     );
     // With fewer relays, each would get several turns of a block.
-    let min_count = (input.config.block_chunk_count as usize).min(member_count) / 2;
+    let mut min_count = (input.config.block_chunk_count as usize).min(member_count) / 2;
     // The others need their uplinks for their own requests.
     let is_supplier = |member: &&RelayProfile| member.uplink_kbps >= Some(MIN_SUPPLIER_KBPS);
-    if relays.iter().copied().filter(is_supplier).count() > min_count {
-        relays.retain(is_supplier);
+    let is_demoted =
+        |member: &RelayProfile| member.state == RelayState::Demoted && !member.awaits_probe;
+    let get_uplink =
+        |relay: &&RelayProfile| f64::from(relay.uplink_kbps.unwrap_or(MIN_SUPPLIER_KBPS));
+    let max_uplink_kbps = input.stream_kbps.max(1.0) * TRAFFIC_FACTOR * MAX_UPLINK_FACTOR;
+    let (suppliers, others): (Vec<&RelayProfile>, Vec<_>) =
+        relays.iter().copied().partition(is_supplier);
+    let trusted = suppliers.iter().filter(|member| !is_demoted(member));
+    let trusted_kbps: f64 = (trusted.clone())
+        .map(|member| get_uplink(member).min(max_uplink_kbps))
+        .sum();
+    if suppliers.len() > min_count {
+        relays = suppliers;
+    } else if !others.is_empty()
+        && others.iter().map(get_uplink).sum::<f64>() < trusted_kbps * MIN_ADDED_UPLINK_RATIO
+    {
+        min_count = trusted.count();
+        relays = suppliers;
     }
     // Pushes follow the burst, so it has half the mesh's budget, unless most members need more.
     let durations = Vec::from_iter(relays.iter().map(|relay| get_burst_duration(relay)));
     let burst_budget = (millis(input.config.burst_budget_ms.into()) / 2)
         .max(find_median(durations, Duration::cmp) * 3 / 2);
-    let is_demoted =
-        |member: &RelayProfile| member.state == RelayState::Demoted && !member.awaits_probe;
     let demoted = members.clone().filter(|member| is_demoted(member));
     let mut miss_rates = Vec::from_iter(demoted.map(|member| member.miss_rate));
     miss_rates.sort_by(|left, right| right.total_cmp(left));
@@ -108,14 +125,12 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
     }
     relays.truncate(count_fit(5).max(target_count.min(count_fit(3).max(min_count).max(1))));
 
-    let get_uplink =
-        |relay: &&RelayProfile| f64::from(relay.uplink_kbps.unwrap_or(MIN_SUPPLIER_KBPS));
     let burst_kbps = input.stream_kbps * TRAFFIC_FACTOR * median_degree as f64;
     let weight_cap = find_weight_cap(
         relays.iter().map(get_uplink),
         burst_kbps * TARGET_CAPACITY_FACTOR,
     )
-    .min(input.stream_kbps.max(1.0) * TRAFFIC_FACTOR * MAX_UPLINK_FACTOR);
+    .min(max_uplink_kbps);
     let median_miss_rate = find_median_miss_rate(members);
     let hop_duration = median_round_trip + HOP_DELAY;
     let has_short_deadline =

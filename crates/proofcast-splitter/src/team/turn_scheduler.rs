@@ -42,6 +42,8 @@ pub struct TurnScheduler {
     load: TeamLoad,
     /// When the turns so far have left the splitter, at the team's share of its uplink.
     sent_until: Time,
+    /// Since when the running mesh has lacked the members or the uplinks that it needs.
+    mesh_deficit_since: Option<Time>,
 }
 
 /// The parts of a team that one call reads or charges.
@@ -57,6 +59,15 @@ pub struct TurnContext<'a> {
 impl TurnScheduler {
     pub fn plan(&self) -> &BlockPlan {
         self.planner.plan()
+    }
+
+    /// Returns whether the team has stripes, or is about to change to them.
+    pub fn needs_routes(&self) -> bool {
+        self.plan().mode == DeliveryMode::Stripes || self.mesh_deficit_since.is_some()
+    }
+
+    pub fn has_mass_failure(&self) -> bool {
+        self.tracker.has_mass_failure()
     }
 
     /// Returns how long after a block's seal its bursts are late.
@@ -134,21 +145,35 @@ impl TurnScheduler {
             is_loss_measured: self.tracker.is_loss_measured(),
             is_overloaded: self.load.spare_load.state != LoadState::Normal,
             previous_mode: previous.mode,
+            awaits_routes: false,
         };
         // A running mesh leaves out the newcomers that cannot serve it yet, so that they cannot end it.
         let settled = Vec::from_iter(profiles.iter().copied().filter(|profile| {
             (profile.is_in_mesh && !profile.is_in_grace_period)
                 || !(context.roster.queue()).is_newcomer(context.now, profile.slot)
         }));
-        let plan = (previous.mode == DeliveryMode::Mesh && settled.len() < profiles.len())
-            .then(|| {
-                plan_block(PlanInput {
-                    members: &settled,
-                    ..input
-                })
-            })
-            .filter(|plan| plan.mode == DeliveryMode::Mesh)
+        let plan_mesh = |awaits_routes| {
+            let plan = plan_block(PlanInput {
+                members: &settled,
+                awaits_routes,
+                ..input
+            });
+            Some(plan).filter(|plan| plan.mode == DeliveryMode::Mesh)
+        };
+        let is_mesh = previous.mode == DeliveryMode::Mesh;
+        let mut plan = (is_mesh && settled.len() < profiles.len())
+            .then(|| plan_mesh(false))
+            .flatten()
             .unwrap_or_else(|| plan_block(input));
+        // A mesh without relays has only been presumed.
+        if is_mesh && !previous.relays.is_empty() && plan.mode == DeliveryMode::Stripes {
+            if context.now - *self.mesh_deficit_since.get_or_insert(context.now) < ROUTING_DURATION
+            {
+                plan = plan_mesh(true).unwrap_or(plan);
+            }
+        } else {
+            self.mesh_deficit_since = None;
+        }
         self.planner.set_plan(plan, random);
     }
 

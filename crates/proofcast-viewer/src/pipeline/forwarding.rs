@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofcast_proto::wire::{DeliveryMode, RouteSignal};
+use proofcast_proto::wire::RouteSignal;
 use proofcast_proto::{ContentKind, RelayStatement, Slot, Time, millis};
 
 use super::MediaPipeline;
@@ -25,6 +25,11 @@ impl MediaPipeline {
         self.pushes.handle_signal(now, slot, signal);
     }
 
+    /// Returns whether stripes arrive. A pong takes up to 3 s to tell of a change to them.
+    pub(super) fn has_stripes(&self, view: StreamView) -> bool {
+        self.stripe_received_at >= Some(view.now - view.delivery.play_deadline())
+    }
+
     pub(super) fn poll_routes(
         &mut self,
         view: StreamView,
@@ -35,11 +40,10 @@ impl MediaPipeline {
         let Some(path) = path.filter(|path| path.mode.is_some() && !path.is_tunneled) else {
             return Vec::new();
         };
-        // A pong takes up to 3 s to tell of a change to stripes.
-        if path.mode != Some(DeliveryMode::Stripes)
-            && self.stripe_received_at < Some(view.now - view.delivery.play_deadline())
-        {
-            self.pushes.stop_routing();
+        if path.team_size.slot_count == 0 {
+            if !self.has_stripes(view) {
+                self.pushes.stop_routing();
+            }
             return Vec::new();
         }
         self.pushes.poll_signals(RouteView {
@@ -49,7 +53,12 @@ impl MediaPipeline {
             uplink_kbps,
             round_trip: path.round_trip,
             content_rate: self.blocks.estimate_content_rate(),
+            content_count: self.blocks.content_count(),
             lacks_cpu: path.lacks_cpu,
+            // The subscriptions are back in place by the first block that needs them.
+            declines_media: self
+                .requests
+                .relies_on_cache(view.now + path.round_trip * 2),
             is_reliable: &|slot| self.requests.is_reliable(Source::Neighbor(slot)),
         })
     }

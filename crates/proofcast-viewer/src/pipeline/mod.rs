@@ -157,7 +157,10 @@ impl MediaPipeline {
         view: StreamView,
         mode: Option<DeliveryMode>,
     ) -> Option<OutgoingSignal> {
+        // The receipts would blame the relays for the bursts that the viewer has declined.
+        let oldest_sealed_at = view.now - view.delivery.get_receipt_window();
         create_receipts(view, &self.blocks, mode)
+            .filter(|_| !self.requests.relies_on_cache(oldest_sealed_at))
     }
 
     /// Discards what is known about the previous teammate in `slot`.
@@ -319,8 +322,10 @@ impl MediaPipeline {
             }
             _ => return DatagramOutcome::Ignored,
         };
+        let is_recipient = |slot| !self.pushes.has_declined(slot);
+        let is_recipient = can_upload.then_some(&is_recipient as &dyn Fn(Slot) -> bool);
         let outcome =
-            (self.relay).handle_turn(view, &self.blocks, &content, signature, slice, can_upload);
+            (self.relay).handle_turn(view, &self.blocks, &content, signature, slice, is_recipient);
         if outcome != DatagramOutcome::Accepted {
             return outcome;
         }
@@ -434,6 +439,7 @@ impl MediaPipeline {
         });
         let request_view = RequestView {
             is_subscribed: self.pushes.is_subscribed(),
+            uplink_kbps,
             stream: view,
             path,
             connections,
@@ -618,7 +624,8 @@ impl MediaPipeline {
                 }
             },
         };
-        if was_requested && is_new && statement.kind == ContentKind::Chunk {
+        if was_requested && is_new && statement.kind == ContentKind::Chunk && self.has_stripes(view)
+        {
             self.pushes.record_chunk(view.now, None);
         }
         if let Some(block) = self.blocks.get_block(id).filter(|_| is_first_burst) {

@@ -49,6 +49,9 @@ const UNRELIABLE_DIVISOR: u8 = 4;
 const MAX_STRIPE_SHARE_FACTOR: u64 = 3;
 const STRIPE_BURST: u64 = 12;
 
+/// A stripe is idle once an average relay has had this many turns without a chunk of it, and at least for a round.
+const ACTIVE_TURN_COUNT: u64 = 4;
+
 /// Holds the viewer's subscriptions at its suppliers, and those of its neighbors at the viewer.
 pub(crate) struct PushRouter {
     neighbors: LiteMap<Slot, Neighbor>,
@@ -64,6 +67,8 @@ pub(crate) struct PushRouter {
     early_rounds: TokenBucket,
     /// Whether an offer or a neighbor has changed since `selected_at`.
     needs_selection: bool,
+    /// As of the last round.
+    declines_media: bool,
 }
 
 /// What the splitter says of the team.
@@ -84,7 +89,11 @@ pub(crate) struct RouteView<'a> {
     pub round_trip: Duration,
     /// The stream's contents a second.
     pub content_rate: f64,
+    /// The contents that the stream has had so far.
+    pub content_count: u64,
     pub lacks_cpu: bool,
+    /// Whether the viewer takes the stream from the cache, so that its neighbors are to send nothing unasked.
+    pub declines_media: bool,
     /// Returns false for a neighbor that ignores the viewer's requests.
     pub is_reliable: &'a dyn Fn(Slot) -> bool,
 }
@@ -102,6 +111,7 @@ impl PushRouter {
             round_at: None,
             early_rounds: TokenBucket::new(1.0, EARLY_ROUND_BURST),
             needs_selection: false,
+            declines_media: false,
         }
     }
 
@@ -129,16 +139,20 @@ impl PushRouter {
 
     /// Records a chunk that arrived unasked from `sender` in time, or with `None` by request.
     pub fn record_chunk(&mut self, now: Time, sender: Option<Slot>) {
-        let route_count = self.routes.route_count().max(1) as f64;
         for (slot, neighbor) in self.neighbors.iter_mut() {
             self.needs_selection |=
-                neighbor.record_chunk(now, route_count, self.round_trip, sender == Some(*slot));
+                neighbor.record_chunk(now, self.round_trip, sender == Some(*slot));
         }
     }
 
     /// Returns whether the viewer expects `stripe` from `sender`. Nobody else can make it forward that stripe.
     pub fn is_supplier(&self, stripe: Slot, sender: Slot) -> bool {
         stripe == sender || self.routes.is_recent_supplier(stripe, sender)
+    }
+
+    /// Returns whether the teammate in `slot` is a neighbor that has asked for no bursts.
+    pub fn has_declined(&self, slot: Slot) -> bool {
+        (self.neighbors.get(&slot)).is_some_and(Neighbor::has_declined)
     }
 
     pub fn list_subscribers(&self, stripe: Slot) -> impl Iterator<Item = Slot> {
@@ -169,25 +183,53 @@ impl PushRouter {
         let interval = Duration::from_secs_f64(CONTENTS_PER_ROUND / view.content_rate.max(1.0))
             .clamp(ROUND_INTERVALS.start, ROUND_INTERVALS.end);
         self.update_neighbors(view, now - interval * EXPIRY_ROUND_COUNT);
-        let mut is_round = self.round_at <= Some(now - interval);
+        let declined_media = std::mem::replace(&mut self.declines_media, view.declines_media);
+        let mut is_round =
+            self.round_at <= Some(now - interval) || declined_media != view.declines_media;
         if !is_round && !std::mem::take(&mut self.needs_selection) {
             return Vec::new();
         }
         self.selected_at = Some(now);
-        self.routes.select_routes(view, &self.neighbors, is_round);
+        self.select_routes(view, is_round);
         if !is_round
             && self.routes.route_count().abs_diff(self.offered_count) * EARLY_ROUND_DIVISOR
                 > self.routes.route_count()
         {
             is_round = self.early_rounds.try_take(now, 1.0);
             if is_round {
-                self.routes.select_routes(view, &self.neighbors, true);
+                self.select_routes(view, true);
             }
         }
         if is_round {
             (self.round_at, self.offered_count) = (Some(now), self.routes.route_count());
         }
         self.create_signals(view, is_round)
+    }
+
+    /// Also sets the share of the stream that each supplier should push.
+    fn select_routes(&mut self, view: RouteView, improves: bool) {
+        let relay_count = u64::from(view.team.relay_count);
+        let window = (relay_count * ACTIVE_TURN_COUNT).max(CONTENTS_PER_ROUND as u64);
+        let active_after = view.content_count.saturating_sub(window);
+        let is_active = |stripe: Slot| self.paid_until[usize::from(stripe.0)] > active_after;
+        (self.routes).select_routes(view, &self.neighbors, is_active, improves);
+
+        let routes = || (self.routes.list_routes()).filter(|(_, route)| *route != Route::None);
+        let active_count = routes().filter(|(stripe, _)| is_active(*stripe)).count() as f64;
+        let idle_count = self.routes.route_count() as f64 - active_count;
+        // The probability that an idle stripe is a relay's, which its supplier withholds.
+        let idle_weight = ((relay_count as f64 - active_count).max(1.0) / idle_count).min(1.0);
+        let total_weight = active_count + idle_count * idle_weight;
+        (self.neighbors.iter_mut()).for_each(|(_, neighbor)| neighbor.clear_share());
+        for (stripe, route) in routes() {
+            if let Some(neighbor) = route
+                .get_supplier()
+                .and_then(|slot| self.neighbors.get_mut(&slot))
+            {
+                neighbor
+                    .add_share(if is_active(stripe) { 1.0 } else { idle_weight } / total_weight);
+            }
+        }
     }
 
     fn update_neighbors(&mut self, view: RouteView, expired_before: Time) {
@@ -212,7 +254,7 @@ impl PushRouter {
         let stream_kbps = view.content_rate * (CHUNK_WIRE_SIZE * 8) as f64 / 1_000.0;
         // In a small team, the viewer's own bursts take much of its uplink.
         let burst_stream_count =
-            (self.neighbors.len() as f64 / f64::from(view.team.relay_count)).min(1.0);
+            self.neighbors.len() as f64 / f64::from(view.team.relay_count.max(1));
         let stream_count = ((f64::from(view.uplink_kbps) / stream_kbps - burst_stream_count)
             * OFFERED_UPLINK_RATIO)
             .max(0.0);
@@ -249,6 +291,7 @@ impl PushRouter {
             });
             let signal = RouteSignal {
                 offer,
+                declines_bursts: view.declines_media,
                 subscriptions: subscriptions.remove(slot).unwrap_or_default(),
             };
             (neighbor.record_signal(&signal, view.team.slot_count))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofcast_proto::wire::{RouteSignal, StripeOffer, StripeSet};
 use proofcast_proto::{Slot, Time, millis};
 
-/// A supplier must push this part of what its stripes should carry. Not all members relay, so it is well below 1.
+/// A supplier must push this part of what its stripes should carry. Relays have unequal weights, so it is well below 1.
 const MIN_DELIVERY_RATIO: f64 = 0.5;
 
 /// It has failed when it falls short of that by this many chunks. At 3 Mb/s, a silent one does so within a second.
@@ -29,12 +29,16 @@ pub(super) struct Neighbor {
     /// What the neighbor has subscribed to at the viewer, and the part that the viewer's offer covers.
     requested: StripeSet,
     served: StripeSet,
+    /// Whether the neighbor declines the viewer's bursts, and whether the viewer has declined the neighbor's.
+    has_declined: bool,
+    is_declined: bool,
     signaled_at: Option<Time>,
     /// How many stripes the viewer's last offer allows. `None` until it has sent one.
     max_served_count: Option<usize>,
     /// What the viewer has subscribed to at the neighbor.
     subscriptions: StripeSet,
-    subscription_count: usize,
+    /// The share of the stream that those should carry.
+    share: f64,
     deficit: f64,
     /// When `deficit` was last zero.
     balanced_at: Time,
@@ -51,6 +55,10 @@ impl Neighbor {
 
     pub fn is_new(&self) -> bool {
         self.max_served_count.is_none()
+    }
+
+    pub fn has_declined(&self) -> bool {
+        self.has_declined
     }
 
     pub fn is_proven(&self) -> bool {
@@ -71,7 +79,7 @@ impl Neighbor {
         if let Some(offer) = signal.offer {
             self.offer = offer;
         }
-        self.requested = signal.subscriptions;
+        (self.requested, self.has_declined) = (signal.subscriptions, signal.declines_bursts);
         self.limit_served_stripes();
     }
 
@@ -79,7 +87,7 @@ impl Neighbor {
     pub fn expire_signal(&mut self, time: Time) -> bool {
         let is_expired = (self.signaled_at.take_if(|signaled_at| *signaled_at < time)).is_some();
         if is_expired {
-            (self.offer, self.requested, self.served) = Default::default();
+            (self.offer, self.requested, self.served, self.has_declined) = Default::default();
         }
         is_expired
     }
@@ -96,21 +104,23 @@ impl Neighbor {
         let has_changed = self.subscriptions != signal.subscriptions;
         if has_changed {
             self.subscriptions = signal.subscriptions.clone();
-            self.subscription_count = self.subscriptions.count_stripes();
         }
-        let is_in_use = had_offer || self.max_served_count > Some(0) || self.subscription_count > 0;
-        has_changed || (signal.offer.is_some() && is_in_use)
+        let is_in_use = had_offer || self.max_served_count > Some(0) || self.share > 0.0;
+        let was_declined = std::mem::replace(&mut self.is_declined, signal.declines_bursts);
+        has_changed || (signal.offer.is_some() && (is_in_use || was_declined || self.is_declined))
     }
 
-    /// Records one chunk of the stream, which has `stripe_count` stripes. Returns whether the neighbor has failed.
-    pub fn record_chunk(
-        &mut self,
-        now: Time,
-        stripe_count: f64,
-        round_trip: Duration,
-        is_sender: bool,
-    ) -> bool {
-        let expected = self.subscription_count as f64 / stripe_count * MIN_DELIVERY_RATIO;
+    pub fn clear_share(&mut self) {
+        self.share = 0.0;
+    }
+
+    pub fn add_share(&mut self, share: f64) {
+        self.share += share;
+    }
+
+    /// Records one chunk of the stream. Returns whether the neighbor has failed.
+    pub fn record_chunk(&mut self, now: Time, round_trip: Duration, is_sender: bool) -> bool {
+        let expected = self.share * MIN_DELIVERY_RATIO;
         self.deficit = (self.deficit + expected - f64::from(is_sender)).max(0.0);
         if is_sender {
             self.delivered_count = self.delivered_count.saturating_add(1);

@@ -38,6 +38,8 @@ struct Candidate<'a> {
     slot: Slot,
     neighbor: &'a Neighbor,
     is_avoided: bool,
+    /// Of all stripes, as far as the offer and the quota allow.
+    percent: u8,
     /// In stripes.
     capacity: usize,
     load: usize,
@@ -54,7 +56,7 @@ impl RouteTable {
 
     /// Yields every stripe in ascending order.
     pub fn list_routes(&self) -> impl Iterator<Item = (Slot, Route)> {
-        (0..)
+        (0..=u16::MAX)
             .map(Slot)
             .zip(self.routes.iter().map(|(route, _)| *route))
     }
@@ -83,22 +85,25 @@ impl RouteTable {
     }
 
     /// Gives a supplier to each stripe that has none that works. With `improves`, it also shortens the other routes.
+    /// The stripes that satisfy `is_active` come first, because most members of a team may never relay.
     pub fn select_routes(
         &mut self,
         view: RouteView,
         neighbors: &LiteMap<Slot, Neighbor>,
+        is_active: impl Fn(Slot) -> bool,
         improves: bool,
     ) {
-        let slot_count = usize::from(view.team.slot_count);
-        self.routes.resize(slot_count, Default::default());
+        let slot_count = view.team.slot_count * u16::from(!view.declines_media);
+        self.routes.resize(slot_count.into(), Default::default());
         let candidates = view.peers.list_suppliers().filter_map(|(slot, quotas)| {
             let neighbor = neighbors.get(&slot)?;
             let percent = neighbor.offer().percent.min(quotas.download_percent);
             (percent > 0).then(|| Candidate {
                 slot,
                 neighbor,
-                is_avoided: neighbor.is_avoided(view.now),
-                capacity: (slot_count * usize::from(percent)).div_ceil(100),
+                is_avoided: neighbor.is_avoided(view.now) || !(view.is_reliable)(slot),
+                percent,
+                capacity: 0,
                 load: 0,
             })
         });
@@ -113,48 +118,59 @@ impl RouteTable {
             .map(|candidate| candidate.neighbor.offer());
         let offered = DistanceVector::merge_routes(offers.map(|offer| &offer.distances));
         let bursts = StripeSet::from_iter(neighbors.keys().copied().rev());
-        for (route, _) in &self.routes {
-            if let Some(index) = find_index(*route) {
+        let working_count = candidates.iter().filter(|other| !other.is_avoided).count();
+        let own_slot = view.peers.own_entry().map(|(slot, _)| slot);
+        let (active, idle): (Vec<_>, Vec<_>) = (0..slot_count)
+            .map(Slot)
+            .partition(|stripe| is_active(*stripe));
+        let relay_count = active.len().max(view.team.relay_count.into());
+        for (stripes, total_count) in [(active, relay_count), (idle, slot_count.into())] {
+            for candidate in &mut candidates {
+                candidate.capacity = (total_count * usize::from(candidate.percent)).div_ceil(100);
+            }
+            for index in stripes
+                .iter()
+                .filter_map(|stripe| find_index(self.routes[usize::from(stripe.0)].0))
+            {
                 candidates[index].load += 1;
             }
-        }
-        let working_count = candidates.iter().filter(|other| !other.is_avoided).count();
-        let max_share =
-            (slot_count as f64 * MAX_SHARE_FACTOR / working_count.max(1) as f64) as usize;
-        let own_slot = view.peers.own_entry().map(|(slot, _)| slot);
-        for (stripe, (route, previous)) in (0..).map(Slot).zip(&mut self.routes) {
-            let current = find_index(*route);
-            if let Some(index) = current {
-                candidates[index].load -= 1;
+            let max_share =
+                (total_count as f64 * MAX_SHARE_FACTOR / working_count.max(1) as f64) as usize;
+            for stripe in stripes {
+                let (route, previous) = &mut self.routes[usize::from(stripe.0)];
+                let current = find_index(*route);
+                if let Some(index) = current {
+                    candidates[index].load -= 1;
+                }
+                let get_order = |index: usize| {
+                    let order =
+                        candidates[index].get_order(stripe, max_share, Some(index) == current)?;
+                    Some((order, index))
+                };
+                let is_kept = |index: &usize| !improves && !candidates[*index].is_avoided;
+                let best = match Some(stripe) == own_slot || bursts.contains(stripe) {
+                    true => None,
+                    false if offered.get_distance(stripe).is_none() => None,
+                    false => (current
+                        .filter(is_kept)
+                        .filter(|index| candidates[*index].get_distance(stripe).is_some()))
+                    .or_else(|| {
+                        (0..candidates.len())
+                            .filter_map(get_order)
+                            .min()
+                            .map(|(_, index)| index)
+                    }),
+                };
+                let selected = match best {
+                    Some(index) => candidates[index].add_stripe(stripe),
+                    None if bursts.contains(stripe) => Route::Burst,
+                    None => Route::None,
+                };
+                if selected.get_supplier() != route.get_supplier() {
+                    *previous = route.get_supplier();
+                }
+                *route = selected;
             }
-            let get_order = |index: usize| {
-                let order =
-                    candidates[index].get_order(stripe, max_share, Some(index) == current)?;
-                Some((order, index))
-            };
-            let is_kept = |index: &usize| !improves && !candidates[*index].is_avoided;
-            let best = match Some(stripe) == own_slot || bursts.contains(stripe) {
-                true => None,
-                false if offered.get_distance(stripe).is_none() => None,
-                false => (current
-                    .filter(is_kept)
-                    .filter(|index| candidates[*index].get_distance(stripe).is_some()))
-                .or_else(|| {
-                    (0..candidates.len())
-                        .filter_map(get_order)
-                        .min()
-                        .map(|(_, index)| index)
-                }),
-            };
-            let selected = match best {
-                Some(index) => candidates[index].add_stripe(stripe),
-                None if bursts.contains(stripe) => Route::Burst,
-                None => Route::None,
-            };
-            if selected.get_supplier() != route.get_supplier() {
-                *previous = route.get_supplier();
-            }
-            *route = selected;
         }
         self.route_count = (self.routes.iter())
             .filter(|(route, _)| *route != Route::None)
@@ -175,7 +191,7 @@ impl SlotIndex {
 }
 
 impl Route {
-    fn get_supplier(self) -> Option<Slot> {
+    pub fn get_supplier(self) -> Option<Slot> {
         match self {
             Self::Subscription { supplier, .. } => Some(supplier),
             Self::None | Self::Burst => None,

@@ -13,6 +13,8 @@ struct Harness {
     fixture: Fixture,
     /// The last signal to each neighbor.
     signals: BTreeMap<Slot, RouteSignal>,
+    relay_count: u16,
+    declines_media: bool,
 }
 
 impl Harness {
@@ -22,6 +24,8 @@ impl Harness {
             router: PushRouter::new(),
             fixture: Fixture::new(NEIGHBOR_COUNT),
             signals: BTreeMap::new(),
+            relay_count: 150,
+            declines_media: false,
         };
         for index in 0..NEIGHBOR_COUNT {
             let offer = StripeOffer {
@@ -44,12 +48,14 @@ impl Harness {
             peers: &self.fixture.peers,
             team: TeamSize {
                 slot_count: SLOT_COUNT,
-                relay_count: 150,
+                relay_count: self.relay_count,
             },
             uplink_kbps: 20_000,
             round_trip: millis(40),
             content_rate: 300.0,
+            content_count: 0,
             lacks_cpu: false,
+            declines_media: self.declines_media,
             is_reliable: &|_| true,
         });
         for signal in &signals {
@@ -70,8 +76,8 @@ impl Harness {
 
     fn subscribe_neighbor(&mut self, slot: Slot, stripes: impl Iterator<Item = u16>) {
         let signal = RouteSignal {
-            offer: None,
             subscriptions: stripes.map(Slot).collect(),
+            ..RouteSignal::default()
         };
         self.router.handle_signal(Time::ZERO, slot, signal);
     }
@@ -194,4 +200,50 @@ fn unchanged_routes_cost_one_signal_for_each_neighbor_and_round() {
         .step_by(20)
         .map(|time_ms| harness.poll_signals(time_ms));
     assert_eq!(counts.sum::<usize>(), 2 * usize::from(NEIGHBOR_COUNT));
+}
+
+#[test]
+fn suppliers_of_idle_stripes_do_not_fail_where_few_members_relay() {
+    let mut harness = Harness::new(|_| 1);
+    harness.relay_count = 4;
+    let stripes = Vec::from_iter(harness.signals[&Slot(0)].subscriptions.iter().take(4));
+    for stripe in &stripes {
+        harness.router.take_stripe_token(*stripe, 1);
+    }
+    harness.poll_signals(2_000);
+    let previous = harness.signals.clone();
+    let suppliers = Vec::from_iter(stripes.iter().map(|stripe| {
+        let mut signals = previous.iter();
+        *signals
+            .find(|(_, signal)| signal.subscriptions.contains(*stripe))
+            .unwrap()
+            .0
+    }));
+    for time_ms in (2_001..3_500).step_by(3) {
+        let sender = suppliers[time_ms as usize / 3 % suppliers.len()];
+        (harness.router).record_chunk(get_time(time_ms), Some(sender));
+        harness.poll_signals(time_ms);
+    }
+    assert_eq!(harness.signals, previous);
+}
+
+#[test]
+fn viewer_that_declines_media_tells_every_neighbor_at_once_and_subscribes_again_afterwards() {
+    let mut harness = Harness::new(|_| 1);
+    for (time_ms, declines_media, expected) in [(100, true, 0), (200, false, DISTANT_COUNT)] {
+        harness.declines_media = declines_media;
+        assert_eq!(harness.poll_signals(time_ms), usize::from(NEIGHBOR_COUNT));
+        assert_eq!(harness.count_subscriptions(0..NEIGHBOR_COUNT), expected);
+        let signal = harness.signals[&Slot(0)].clone();
+        (harness.router).handle_signal(
+            get_time(time_ms),
+            Slot(1),
+            RouteSignal {
+                offer: None,
+                subscriptions: Default::default(),
+                ..signal
+            },
+        );
+        assert_eq!(harness.router.has_declined(Slot(1)), declines_media);
+    }
 }

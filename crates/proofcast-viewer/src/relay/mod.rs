@@ -136,7 +136,7 @@ impl RelayService {
         self.count_spare_datagrams(1.0) / SMALL_REQUEST_SIZE * ANNOUNCEMENTS_PER_REQUEST
     }
 
-    /// Verifies a turn, and queues its burst if `can_upload` is set.
+    /// Verifies a turn, and queues its burst to those of the slice that satisfy `is_recipient`. That is `None` without an uplink.
     pub fn handle_turn(
         &mut self,
         view: StreamView,
@@ -144,7 +144,7 @@ impl RelayService {
         content: &Content,
         signature: Option<Signature>,
         slice: Slice,
-        can_upload: bool,
+        is_recipient: Option<&dyn Fn(Slot) -> bool>,
     ) -> DatagramOutcome {
         // A turn has no replay counter, and one datagram causes a whole burst.
         let turn = (*content.digest(), slice);
@@ -162,7 +162,9 @@ impl RelayService {
         let is_late = manifest
             .and(blocks.get_block(block))
             .is_some_and(|block| view.now - block.sealed_at() > view.delivery.play_deadline());
-        if let Some((own_slot, _)) = view.peers.own_entry().filter(|_| can_upload && !is_late) {
+        if let Some(((own_slot, _), is_recipient)) = view.peers.own_entry().zip(is_recipient)
+            && !is_late
+        {
             let signature = RelayStatement::new(content).sign(epoch, &self.identity);
             let message = Message::Relay {
                 content: content.clone(),
@@ -174,6 +176,7 @@ impl RelayService {
             };
             // The first recipient varies, so no member is always last.
             let mut recipients = view.peers.list_recipients(slice);
+            recipients.retain(|slot| is_recipient(*slot));
             let offset = usize::from(u16::from_le_bytes([signature.0[0][0], signature.0[0][1]]));
             let offset = offset % recipients.len().max(1);
             recipients.rotate_left(offset);

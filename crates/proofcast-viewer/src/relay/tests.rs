@@ -46,7 +46,7 @@ fn send_turn(service: &mut RelayService, fixture: &Fixture, signer: u8) -> Datag
         &block.chunks[0],
         signature,
         ODD_SLOTS,
-        true,
+        Some(&|_| true),
     )
 }
 
@@ -59,7 +59,14 @@ fn turn_that_arrives_after_the_play_deadline_is_not_relayed() {
     for (time_ms, expected) in [(2_000, true), (2_001, false)] {
         let (mut service, fixture) = create_service();
         let (view, content) = (fixture.create_view(time_ms), &create_block(0, 0).chunks[4]);
-        service.handle_turn(view, &fixture.blocks, content, None, ODD_SLOTS, true);
+        service.handle_turn(
+            view,
+            &fixture.blocks,
+            content,
+            None,
+            ODD_SLOTS,
+            Some(&|_| true),
+        );
         assert_eq!(service.has_media(), expected, "time_ms={time_ms}");
     }
 }

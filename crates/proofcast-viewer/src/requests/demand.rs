@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use proofcast_proto::rate_limit::MIN_SUPPLIER_KBPS;
+use proofcast_proto::wire::DeliveryMode;
 use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
 
 use super::sources::SOURCE_DELAY;
@@ -21,6 +23,7 @@ pub(crate) struct RequestView<'a> {
     pub connections: &'a [ConnectionId],
     /// Whether most stripes are pushed to the viewer.
     pub is_subscribed: bool,
+    pub uplink_kbps: u32,
     pub blocks: &'a BlockBuffer,
     pub availability: &'a AvailabilityTable,
     pub playout: &'a Playout,
@@ -62,6 +65,16 @@ impl RequestView<'_> {
 
     pub(super) fn is_refused(&self) -> bool {
         (self.path).is_some_and(|path| path.is_refused)
+    }
+
+    /// Returns whether the viewer supplies no teammate, and can stop all that they send it.
+    pub(super) fn may_leave_team(&self) -> bool {
+        self.uplink_kbps < MIN_SUPPLIER_KBPS
+            && match self.path.and_then(|path| path.mode) {
+                Some(DeliveryMode::Stripes) => true,
+                Some(DeliveryMode::Mesh) => !self.stream.peers.gets_bursts(),
+                Some(DeliveryMode::Direct) | None => false,
+            }
     }
 
     pub(super) fn lacks_cpu(&self) -> bool {

@@ -4,6 +4,7 @@
 //! all sources, so lateness never makes it request more than its downlink carries.
 
 mod burst_delay;
+mod cache_reliance;
 mod connection_policy;
 mod demand;
 mod downlink;
@@ -30,6 +31,7 @@ use crate::peers::PeerTable;
 use crate::quota::Quota;
 use crate::stream_view::StreamView;
 
+use cache_reliance::CacheReliance;
 use connection_policy::ConnectionPolicy;
 use demand::Demand;
 pub(crate) use demand::RequestView;
@@ -86,6 +88,7 @@ pub(crate) struct RequestScheduler {
     cache_failure_deadline: Option<Time>,
     cache_backoff: Backoff,
     standing: StandingRequest,
+    cache_reliance: CacheReliance,
     request_count: u64,
     failed_request_count: u64,
 }
@@ -116,6 +119,7 @@ impl RequestScheduler {
             cache_failure_deadline: None,
             cache_backoff: Backoff::new(REFUSAL_RETRY_DELAY, MAX_CACHE_RETRY_DELAY),
             standing: StandingRequest::default(),
+            cache_reliance: CacheReliance::new(),
             request_count: 0,
             failed_request_count: 0,
         }
@@ -155,6 +159,11 @@ impl RequestScheduler {
 
     pub fn has_reliable_cache(&self) -> bool {
         self.has_cache && self.sources.is_reliable(Source::Cache)
+    }
+
+    /// Returns whether the cache, and not the team, supplies a block that is sealed at `time`.
+    pub fn relies_on_cache(&self, time: Time) -> bool {
+        self.cache_reliance.covers_time(time)
     }
 
     /// Returns how many connections to the splitter a viewer without UDP needs.
@@ -348,6 +357,9 @@ impl RequestScheduler {
 
         if let Some(content_count) = content_count {
             self.cache_backoff.reset();
+            self.sources
+                .record_mut(Source::Cache)
+                .record_fetch(view.now);
             (0..content_count).for_each(|_| self.downlink.record_content(true));
             // The origin holds a request until its block is sealed.
             let started_at = blocks
@@ -420,6 +432,15 @@ impl RequestScheduler {
 
         let mut is_stream_stalled = false;
         self.has_late_block = false;
+        let is_direct = (view.path)
+            .is_some_and(|path| !path.is_tunneled && path.mode == Some(DeliveryMode::Direct));
+        let cache = self.sources.get_record(Source::Cache);
+        let has_only_cache = self.has_reliable_cache()
+            && cache.has_delivered_since(now - view.stream.delivery.play_deadline() / 2)
+            && !has_neighbors
+            && !is_direct
+            && !self.gets_direct_pushes(now);
+        let (mut shortfall_count, mut has_late_shortfall) = (0, false);
         for demand in demands {
             // What is left of the window is for the next live block, unless the downlink has room for both.
             if demand.is_backlog && (is_congested || self.has_late_block) {
@@ -433,6 +454,15 @@ impl RequestScheduler {
                 has_neighbors,
                 self.downlink.get_queue_delay(now),
             );
+            if policy.has_had_time && !self.relies_on_cache(demand.sealed_at) {
+                shortfall_count += demand.count_missing_chunks();
+                has_late_shortfall |= is_late(view, &demand);
+            }
+            if self.relies_on_cache(demand.sealed_at)
+                || (has_only_cache && policy.uses_cache && !demand.is_backlog)
+            {
+                policy = policy.prefer_cache(view, &demand);
+            }
             self.prefer_splitter(view, &demand, has_neighbors, &mut policy);
             if policy.awaits_pushes {
                 continue;
@@ -512,6 +542,21 @@ impl RequestScheduler {
                 );
             }
             window = window.saturating_sub(selection.chunk_count);
+        }
+        if !self.has_reliable_cache() {
+            self.cache_reliance.end_period();
+        } else if has_late_shortfall && view.may_leave_team() && !is_congested {
+            let shortfall = Duration::from_secs_f64(shortfall_count as f64 / stream_rate.max(1.0));
+            let fetch_duration = self
+                .sources
+                .get_record(Source::Cache)
+                .get_mean_response_time();
+            self.cache_reliance.record_shortfall(
+                now,
+                shortfall,
+                fetch_duration.unwrap_or_default(),
+                random,
+            );
         }
         if !self.is_overloaded && self.downlink.poll_sample(now, self.has_late_block, random) {
             self.sample_due_at = Some(now);
@@ -599,6 +644,7 @@ impl RequestScheduler {
             .min(demand.sealed_at + POLL_INTERVAL);
         let is_announced = policy.presumes_holdings
             || (!view.is_subscribed
+                && !policy.relies_on_cache
                 && (view.path).is_some_and(|path| path.mode == Some(DeliveryMode::Stripes)));
         let is_known = offered_at.is_some() || view.blocks.get_block(demand.id).is_some();
         let polled_at = self
@@ -686,8 +732,12 @@ impl RequestScheduler {
     fn expire_requests(&mut self, view: &RequestView, stream_rate: f64) {
         let StreamView { now, delivery, .. } = view.stream;
         let queue_delay = self.downlink.get_queue_delay(now);
+        let cache = self.sources.get_record(Source::Cache);
         for (id, block) in self.requests.iter_mut() {
             block.retain_connections(view.connections);
+            if let Some(selected_at) = view.path.and_then(|path| path.selected_at) {
+                block.remove_splitter_requests(selected_at);
+            }
             let late_reply_at = block.find_nearly_complete_reply(Source::Splitter);
             let expired = block.expire_requests(|request| {
                 let started_at = match view.blocks.get_block(id) {
@@ -709,6 +759,11 @@ impl RequestScheduler {
                 // A source sends a reply in one run, so what has not followed its other datagrams is lost.
                 let timeout_at = match progressed_at.filter(|_| !request.source.uses_tcp()) {
                     Some(progressed_at) => progressed_at + SOURCE_DELAY,
+                    None if request.source == Source::Cache
+                        && cache.has_delivered_since(started_at) =>
+                    {
+                        started_at + cache.get_queued_timeout().max(min_timeout)
+                    }
                     None => started_at + request.timeout.max(min_timeout),
                 };
                 let splitter_delay = (view.path.filter(|_| request.source == Source::Splitter))
@@ -721,7 +776,9 @@ impl RequestScheduler {
                     - ContentSet::from_chunks(view.verifier.get_pending_mask(id)))
                 .len();
                 let delivered_ratio = 1.0 - missing_count as f64 / request.accepted_count as f64;
-                if missing_count > 0 {
+                let is_queued =
+                    request.source == Source::Cache && cache.has_delivered_since(request.sent_at);
+                if missing_count > 0 && !is_queued {
                     self.sources
                         .record_mut(request.source)
                         .record_outcome(delivered_ratio);

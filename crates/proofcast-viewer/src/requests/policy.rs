@@ -18,6 +18,10 @@ const LATE_DEADLINE_RATIO: f64 = 0.6;
 /// With less than this part left, or less than two timeouts, the cache and the splitter are asked.
 const FALLBACK_DEADLINE_RATIO: f64 = 0.4;
 
+/// With more than this part left, no other source repeats the fetch of a cache that works. On a narrow link,
+/// each repetition would make the next fetches late.
+const URGENT_DEADLINE_RATIO: f64 = 0.25;
+
 /// Which sources one block may be requested from, and how eagerly.
 #[derive(Clone, Copy)]
 pub(super) struct Policy {
@@ -31,6 +35,29 @@ pub(super) struct Policy {
     pub prefers_fallback: bool,
     /// Whether twice the missing chunks are requested.
     pub adds_redundancy: bool,
+    /// Whether the team should have delivered the block by now.
+    pub has_had_time: bool,
+    /// Whether the team sends nothing of the block unasked, and the cache supplies it in one fetch.
+    pub relies_on_cache: bool,
+}
+
+impl Policy {
+    /// Returns the policy under which the cache supplies `demand`, and the other sources only at the last moment.
+    pub fn prefer_cache(self, view: &RequestView, demand: &Demand) -> Self {
+        let StreamView { now, delivery, .. } = view.stream;
+        let is_urgent =
+            demand.deadline - now < delivery.play_deadline().mul_f64(URGENT_DEADLINE_RATIO);
+        Self {
+            presumes_holdings: self.presumes_holdings && is_urgent,
+            awaits_pushes: false,
+            uses_cache: true,
+            uses_splitter: self.uses_splitter && is_urgent,
+            prefers_fallback: true,
+            adds_redundancy: false,
+            relies_on_cache: true,
+            ..self
+        }
+    }
 }
 
 pub(super) struct PolicySelector {
@@ -185,6 +212,11 @@ impl PolicySelector {
                 && !demand.is_backlog
                 && !view.lacks_cpu()
                 && demand.is_sealed,
+            has_had_time: demand.is_sealed
+                && are_bursts_over
+                && !demand.precedes_bursts
+                && !demand.is_backlog,
+            relies_on_cache: false,
         };
         let is_near_miss = remaining_time
             < delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO)

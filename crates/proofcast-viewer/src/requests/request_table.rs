@@ -70,12 +70,13 @@ impl RequestTable {
             .filter(move |request| request.source == source && request.sent_at > sent_after)
     }
 
-    pub fn list_open_sources(&self, ids: RangeInclusive<BlockId>) -> impl Iterator<Item = Source> {
+    /// Yields the unfinished fetches, expired or not.
+    pub fn list_fetches(&self, ids: RangeInclusive<BlockId>) -> impl Iterator<Item = &Request> {
         (self
             .blocks
             .range(ids)
-            .flat_map(|(_, block)| block.list_open_requests()))
-        .map(|request| request.source)
+            .flat_map(|(_, block)| &block.requests))
+        .filter(|request| request.source == Source::Cache)
     }
 
     pub fn retain_blocks(&mut self, is_retained: impl Fn(BlockId) -> bool) {
@@ -135,6 +136,12 @@ impl BlockRequests {
         self.requests.retain(
             |request| !matches!(request.source, Source::Connection(id) if !open_ids.contains(&id)),
         );
+    }
+
+    /// Removes the requests by UDP to a splitter that the viewer has left since.
+    pub fn remove_splitter_requests(&mut self, sent_before: Time) {
+        self.requests
+            .retain(|request| request.source != Source::Splitter || request.sent_at >= sent_before);
     }
 
     pub fn add_request(&mut self, request: Request) {

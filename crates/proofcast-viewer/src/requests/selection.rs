@@ -11,7 +11,8 @@ use super::request_table::{BlockRequests, Request, RequestTable};
 use super::sources::{CHUNKS_PER_REQUEST, SMALL_REQUEST_SIZE, SOURCE_DELAY, Source, SourceTable};
 use crate::quota::Quota;
 
-/// As many as a browser runs in parallel over HTTP/1.1.
+/// As many as a browser runs in parallel over HTTP/1.1. A viewer that takes every block from the cache has twice
+/// as many, because one connection carries under a sixth of the stream on a mobile link.
 const MAX_FETCH_COUNT: usize = 6;
 
 /// A range includes up to this many held chunks in a row, because another request would cost more.
@@ -82,6 +83,8 @@ impl Selector<'_> {
         // The last chunks of a late block complete it, so they do not wait for the window.
         let window = if policy.adds_redundancy {
             target_count
+        } else if policy.relies_on_cache {
+            window.max(target_count)
         } else {
             window
         };
@@ -110,6 +113,7 @@ impl Selector<'_> {
         let (mut requests, mut manifest_count) =
             (Vec::new(), usize::from(pending.has_manifest()) * 2);
         let mut splitter_request_count = self.splitter_request_count;
+        let max_fetch_count = MAX_FETCH_COUNT * (1 + usize::from(policy.relies_on_cache));
         for candidate in candidates {
             let (mut offer, mut source_count) = (candidate.offer, candidate.in_flight_count);
             if candidate.is_probe {
@@ -138,13 +142,16 @@ impl Selector<'_> {
                     in_flight_count >= missing_count && (offer - pending).chunk_count() == 0;
                 let chunk_mask = if is_exhausted { offer } else { offer - pending }.chunk_mask();
                 let contents = match candidate.source {
-                    Source::Cache if self.count_fetches(demand, &requests) >= MAX_FETCH_COUNT => {
+                    Source::Cache if self.count_fetches(demand, &requests) >= max_fetch_count => {
                         break;
                     }
                     Source::Cache if offer.has_manifest() && max_count == previous_count => break,
                     Source::Cache if offer.has_manifest() => ContentSet::ALL,
                     Source::Cache if count == 0 => break,
-                    Source::Cache => select_range(chunk_mask, count),
+                    Source::Cache if policy.relies_on_cache && source_count == 0 => {
+                        select_range(chunk_mask, missing_count, MAX_BLOCK_CHUNKS)
+                    }
+                    Source::Cache => select_range(chunk_mask, count, MAX_RANGE_GAP),
                     // Nothing of a block is usable without the manifest, so two sources may send it.
                     _ if manifest_count < 2 => {
                         select_chunks(chunk_mask, demand.data_count, count, random)
@@ -280,7 +287,18 @@ impl Selector<'_> {
 
         let cache = self.sources.get_record(Source::Cache);
         if self.has_cache && policy.uses_cache {
-            add_candidate(Source::Cache, data, cache.fetch_size(), 1, 1.0);
+            // Datagrams need no acknowledgments and no slow start, so they precede a fetch that may come too late.
+            let is_slow = !policy.relies_on_cache
+                && !view.is_tunneled()
+                && policy.uses_splitter
+                && cache.get_mean_response_time() > Some((demand.deadline - now) / 2);
+            add_candidate(
+                Source::Cache,
+                data,
+                cache.fetch_size(),
+                if is_slow { 4 } else { 1 },
+                1.0,
+            );
         }
         if let Some(path) = view.path.filter(|_| policy.uses_splitter) {
             // A few datagrams are faster and cheaper than a new HTTPS connection, unless they would share a gateway's with the turns.
@@ -328,14 +346,21 @@ impl Selector<'_> {
         !self.view.is_tunneled() && (is_usable || !has_alternative)
     }
 
-    /// Counts the open fetches that precede one more for `demand`, so later blocks never delay it.
+    /// Counts the fetches that precede one more for `demand`, so later blocks never delay a live one.
     /// Nor do those of an earlier epoch, which can wait for seconds at an origin that has failed.
+    /// One that has expired still takes its share of the link, unless the cache has stopped answering.
     fn count_fetches(&self, demand: &Demand, selected: &[(Source, ContentSet, bool)]) -> usize {
-        let sources = self
-            .requests
-            .list_open_sources(BlockId::new(demand.id.epoch(), 0)..=demand.id)
-            .chain(selected.iter().map(|(source, ..)| *source));
-        sources.filter(|source| *source == Source::Cache).count()
+        let (epoch, cache) = (demand.id.epoch(), self.sources.get_record(Source::Cache));
+        let last = match demand.is_backlog {
+            true => BlockId::new(epoch, BlockId::MAX_SEQUENCE),
+            false => demand.id,
+        };
+        let running = (self.requests.list_fetches(BlockId::new(epoch, 0)..=last))
+            .filter(|fetch| !fetch.is_expired || cache.has_delivered_since(fetch.sent_at));
+        running.count()
+            + (selected.iter())
+                .filter(|(source, ..)| *source == Source::Cache)
+                .count()
     }
 }
 
@@ -364,11 +389,11 @@ fn select_chunks(
         .collect()
 }
 
-/// Returns the first range that covers up to `count` chunks of `chunk_mask`.
-fn select_range(chunk_mask: u64, count: usize) -> ContentSet {
+/// Returns the first range that covers up to `count` chunks of `chunk_mask`, and up to `max_gap` others in a row.
+fn select_range(chunk_mask: u64, count: usize, max_gap: usize) -> ContentSet {
     let start = chunk_mask.trailing_zeros() as usize;
     let end = (iterate_mask(chunk_mask).take(count)).fold(start, |end, index| {
-        if index <= end + MAX_RANGE_GAP {
+        if index <= end + max_gap {
             index + 1
         } else {
             end

@@ -61,6 +61,8 @@ pub(super) struct SourceRecord {
     requested_at: Option<Time>,
     /// For the cache: the chunks that one connection delivers in time.
     fetch_size: usize,
+    /// For the cache: when a fetch last succeeded.
+    fetched_at: Option<Time>,
     quota_usage: QuotaUsage,
 }
 
@@ -144,6 +146,7 @@ impl Default for SourceRecord {
             failure_count: 0,
             requested_at: None,
             fetch_size: MAX_BLOCK_CHUNKS,
+            fetched_at: None,
             quota_usage: QuotaUsage::default(),
         }
     }
@@ -181,6 +184,25 @@ impl SourceRecord {
         let (mean, deviation) = self.estimate_response_time(round_trip);
         (mean + (deviation * 3).max(SOURCE_DELAY / 2) + SOURCE_DELAY / 3)
             .min(round_trip + MAX_TIMEOUT_MARGIN)
+    }
+
+    /// Returns the timeout of a fetch beside which others have finished. The link then limits them all, and a
+    /// repetition would only take its share, so the timeout follows the response times without a bound.
+    pub fn get_queued_timeout(&self) -> Duration {
+        let (mean, deviation) = self.response_time.unwrap_or_default();
+        mean + (deviation * 3).max(mean / 2)
+    }
+
+    pub fn get_mean_response_time(&self) -> Option<Duration> {
+        Some(self.response_time?.0)
+    }
+
+    pub fn has_delivered_since(&self, time: Time) -> bool {
+        self.fetched_at > Some(time)
+    }
+
+    pub fn record_fetch(&mut self, now: Time) {
+        self.fetched_at = Some(now);
     }
 
     /// Returns the expected seconds until requested contents arrive, if need be from another source.

@@ -40,6 +40,7 @@ fn create_plan(members: &[RelayProfile], loss_ratio: f64) -> BlockPlan {
         is_loss_measured: true,
         max_direct_count: usize::MAX,
         is_overloaded: false,
+        awaits_routes: false,
         previous_mode: DeliveryMode::Mesh,
         loss_ratio,
     })
@@ -204,5 +205,13 @@ fn any_team_gets_a_valid_plan() {
                 "{weight} for {member:?}"
             );
         }
+    }
+}
+
+#[test]
+fn phones_relay_only_where_they_add_much_to_the_suppliers() {
+    for (supplier_kbps, expected) in [(50_000, 8), (2_000, 50)] {
+        let members = create_members(&[(8, supplier_kbps, Proven), (42, 256, Proven)]);
+        assert_eq!(create_plan(&members, 0.0).relays.len(), expected);
     }
 }

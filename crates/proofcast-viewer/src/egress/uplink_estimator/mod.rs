@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use proofcast_proto::rate_limit::{INITIAL_UPLINK_KBPS, Pacer, compute_send_duration};
+use proofcast_proto::rate_limit::{
+    INITIAL_UPLINK_KBPS, MIN_SUPPLIER_KBPS, Pacer, compute_send_duration,
+};
 use proofcast_proto::wire::CHUNK_WIRE_SIZE;
 use proofcast_proto::{Time, TimerTable, millis};
 
@@ -42,9 +44,6 @@ const SHORT_TRAIN: usize = 2;
 
 /// The first train takes 150 ms at this rate.
 const MAX_SLOW_RATE_KBPS: u32 = 600;
-
-/// The splitter makes no member below this rate a supplier, so a lower limit needs no measurement first.
-const MIN_SUPPLIER_KBPS: u32 = 1_500;
 
 /// A padding train that occupies the link for this long measures its rate despite jitter.
 const CONCLUSIVE_DURATION: Duration = millis(40);
@@ -123,6 +122,7 @@ impl UplinkEstimator {
         Self {
             max_rate_kbps,
             rate_kbps: INITIAL_UPLINK_KBPS.min(max_rate_kbps),
+            // A limit below that of a supplier needs no measurement first.
             capacity_kbps: (max_rate_kbps < MIN_SUPPLIER_KBPS).then_some(max_rate_kbps),
             pacer: Pacer::new(),
             train: None,
