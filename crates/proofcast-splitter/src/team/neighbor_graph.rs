@@ -105,6 +105,8 @@ struct Node {
     reported_at: Option<Time>,
     /// Whether this process has sent it a roster. Until then its edges are its neighbors' claims.
     is_synchronized: bool,
+    /// False while no input of its quotas has changed since they were computed.
+    has_stale_quotas: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -177,11 +179,16 @@ impl NeighborGraph {
             }
             return self.nodes.insert(slot, Node::new(profile));
         };
-        let was_supplier = std::mem::replace(&mut node.profile, profile).is_supplier();
-        if was_supplier != profile.is_supplier() {
+        let previous = std::mem::replace(&mut node.profile, profile);
+        // Only a supplier has a weight.
+        if (previous.get_quota_weight(), previous.is_silent)
+            != (profile.get_quota_weight(), profile.is_silent)
+        {
             for neighbor in Vec::from_iter(self.list_neighbors(slot)) {
-                let count = &mut self.nodes[neighbor].supplier_count;
-                *count = if was_supplier { *count - 1 } else { *count + 1 };
+                let node = &mut self.nodes[neighbor];
+                node.supplier_count += usize::from(profile.is_supplier());
+                node.supplier_count -= usize::from(previous.is_supplier());
+                node.has_stale_quotas = true;
             }
         }
         if profile.is_ipv6.is_none() {
@@ -470,8 +477,13 @@ impl NeighborGraph {
 
     /// Divides the member's quota over its edges, in proportion to their weights.
     fn update_quotas(&mut self, now: Time, slot: Slot) {
+        let node = &mut self.nodes[slot];
+        // With reports the weights depend on `now`.
+        let has_reports = node.has_reported(now);
+        if !std::mem::replace(&mut node.has_stale_quotas, has_reports) && !has_reports {
+            return;
+        }
         let total_weight = self.sum_quota_weights(now, slot);
-        let has_reports = self.nodes[slot].has_reported(now);
         for index in 0..self.nodes[slot].edges.len() {
             let edge = &self.nodes[slot].edges[index];
             let neighbor = edge.neighbor;
@@ -513,6 +525,9 @@ impl NeighborGraph {
     /// Returns the suppliers of `slot` that it has not reported.
     fn count_working_suppliers(&self, now: Time, slot: Slot) -> usize {
         let node = &self.nodes[slot];
+        if !node.has_reported(now) {
+            return node.supplier_count;
+        }
         let is_failed =
             |edge: &&Edge| edge.is_reported(now) && self.nodes[edge.neighbor].profile.is_supplier();
         node.supplier_count - node.edges.iter().filter(is_failed).count()
@@ -538,6 +553,7 @@ impl NeighborGraph {
             node.supplier_count += usize::from(profile.is_supplier());
             node.removals.retain(|(nonce, _)| *nonce != profile.nonce);
             node.edges.push(edge);
+            node.has_stale_quotas = true;
         }
         self.changes.push(EdgeChange {
             ends: [slot, neighbor],
@@ -552,6 +568,7 @@ impl NeighborGraph {
             node.supplier_count -= usize::from(profile.is_supplier());
             node.edges.retain(|edge| edge.neighbor != neighbor);
             node.removals.push((profile.nonce, now));
+            node.has_stale_quotas = true;
         }
         self.changes.push(EdgeChange {
             ends: [slot, neighbor],
@@ -616,6 +633,7 @@ impl Node {
             is_restricted: false,
             reported_at: None,
             is_synchronized: false,
+            has_stale_quotas: true,
         }
     }
 
