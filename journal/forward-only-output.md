@@ -64,8 +64,14 @@ After the election, 16 of the seeds 0 to 599 of `run_random_takeovers` rewound a
 The viewer's fixes leave 2 of 600, and the sealer's then none. Viewers play 2.4% fewer packets in these runs.
 Counting the skipped packets in the sealer's history fixed neither of its seeds, because the feeds' own outages hide the count.
 
-Of the seeds 600 to 1499, which were not used for the fixes, 985 and 1256 still rewind. The successor's epoch confirms the viewer's position, and then continues after a discontinuity with its own lagging feed.
-The viewer trusts a confirmed epoch. Why the sealer does not skip those packets was not traced. `successor_with_a_lagging_feed_repeats_nothing_after_a_confirmed_position` is the expected failure.
+Further seeds showed four more causes. In each, a lagging copy delivered media that lay in a gap.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| A follower's timeline jumped to another sealer's blocks, and its feed kept the skew from before | 985, 1256 | After any skip, a copy continues the timeline only once it has matched again, or after 8 s. |
+| The timeline followed a leading feed through an outage, which changed the own feed's skew | 2382 | The same. |
+| The viewer had skipped 1,250 packets in a search, and forgot them | 2021 | Skipped packets enter its history. |
+| An epoch's positions jumped, and nothing contradicted them | 2914 | A jump starts the search for a gap's end. |
 
 The searches are also bounded. A copy that lags by more than a search lasts can still repeat media, as can one that fills a short loss of a multiple of 16 packets.
 

@@ -61,4 +61,4 @@ A site of 0.2.0 with two groups and three bans started under this build with its
 ## A regression on a short uplink
 A standby now gets the whole stream over the active splitter's uplink, where it used to get fingerprints. That is 1.1 streams for each standby, whatever the number of teams, so only a host with a few streams of uplink notices it.
 `limits/short_splitter_uplink` has one team and 2.5 streams. At full size on seed 1 it fell from 100% to 23% error-free seconds, with an expulsion of 13.6 s, and it is error-free again once the takeover has left no standby.
-With 3.6 streams it passes with 100%. The file is an expected failure. The untried fix is that a candidate with its own feed asks only for manifests and signatures, and takes the media from that feed.
+With 3.6 streams it passes with 100%. [Blocks without media](blocks-without-media.md) have since fixed it.

@@ -61,6 +61,8 @@ pub struct SubscriptionStatus {
     pub subscriber_count: usize,
     /// Whether it refuses the stream, because only one of it and the sealer has `[tickets]`.
     pub has_ticket_mismatch: bool,
+    /// Whether this core node lists other renditions than the sealer, which then does not use its feeds.
+    pub has_ladder_mismatch: bool,
     /// The sealer, if it is this node or has a link to it.
     pub sealer: Option<NodeEntry>,
     /// Any other group is one of edges.
@@ -120,6 +122,7 @@ impl Node {
                 .collect(),
             subscriber_count: self.subscribers.subscriber_count(),
             has_ticket_mismatch: self.log.has_ticket_mismatch(),
+            has_ladder_mismatch: false,
             sealer: sealer_index.and_then(get_entry).cloned(),
             core_group_names: (self.table.list_cores().iter())
                 .filter_map(|index| Some(get_entry(*index)?.group_name.clone()))

@@ -60,6 +60,8 @@ pub struct Candidate {
     edge_epoch: Option<(Epoch, Time)>,
     /// Whether the sealer that was last heard had viewers with sessions.
     has_audience: bool,
+    /// Whether that sealer is of the own group.
+    has_local_sealer: bool,
     /// See [`Heartbeat::last_report`]. It expires at the given time.
     last_report: Option<(SealerReport, Time)>,
     /// When this sealer last had no viewer.
@@ -117,6 +119,7 @@ impl Candidate {
             rival_epoch: Epoch::default(),
             edge_epoch: None,
             has_audience: false,
+            has_local_sealer: false,
             last_report: None,
             deserted_at: Time::MIN,
             last_heartbeat: None,
@@ -202,6 +205,7 @@ impl Candidate {
         (epochs.into_iter().flatten()).for_each(|epoch| self.epochs.record_use(epoch));
         if let Some(report) = heartbeat.sealer {
             self.has_audience = report.viewer_count > 0;
+            self.has_local_sealer = report.group_index == self.group_index;
         }
         self.table.record_heartbeat(now, candidate_index, heartbeat);
     }
@@ -232,7 +236,10 @@ impl Candidate {
 
     /// Runs once per tick. Returns what the renditions must do, after [`Self::term`] has changed accordingly.
     pub fn poll_action(&mut self, now: Time, local: &LocalState) -> Option<Action> {
-        if now - std::mem::replace(&mut self.ticked_at, now) >= HEARTBEAT_TIMEOUT {
+        // The others count the silence from the last heartbeat.
+        if now - std::mem::replace(&mut self.ticked_at, now)
+            >= HEARTBEAT_TIMEOUT - HEARTBEAT_INTERVAL
+        {
             self.resumed_at = Some(now);
         }
         (self.edge_epoch).take_if(|(_, proven_at)| now - *proven_at >= IDLE_HEARTBEAT_INTERVAL);
@@ -363,6 +370,11 @@ impl Candidate {
         let sign_at = (self.table.find_last_sign_of_sealer(self.newest_block))
             .max(self.block_at)
             .map(|time| time.max(self.resumed_at.unwrap_or(time)));
+        // A standby serves once viewers have lost their splitter, and so confirm that its heartbeats have stopped.
+        let timeout = match self.has_local_sealer && self.is_serving {
+            true => HEARTBEAT_TIMEOUT,
+            false => BLOCK_TIMEOUT,
+        };
         let own_rank = self.create_candidacy(local).get_rank();
         let best_successor = self.table.list_successors(now).min();
         let prefers_successor = self.is_single_group
@@ -381,7 +393,7 @@ impl Candidate {
                         && assignment.successor == Some(self.id)
                         && Some(report.epoch) >= self.newest_block.map(BlockId::epoch)
                 }),
-            is_sealer_silent: sign_at.is_none_or(|time| now - time >= BLOCK_TIMEOUT)
+            is_sealer_silent: sign_at.is_none_or(|time| now - time >= timeout)
                 || self
                     .unserved_since
                     .is_some_and(|since| now - since >= DISCOVERY_TIMEOUT),

@@ -85,7 +85,7 @@ pub enum FeedRank {
     /// It has not matched the timeline yet.
     Unaligned,
     NoFeed,
-    /// The candidate has seen no epoch, so it would start a new lineage.
+    /// The candidate has seen no epoch, so it would start a new lineage, or it has another ladder.
     NoTimeline,
 }
 

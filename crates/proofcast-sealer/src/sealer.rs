@@ -37,6 +37,9 @@ pub struct Sealer {
     candidate: Candidate,
     renditions: PerRendition<Rendition>,
     ladder: LadderMonitor,
+    /// Whether the followed epoch has other renditions than the own config. Feeds are matched by index,
+    /// so the own ones would then pass for other encoders of the wrong renditions.
+    has_ladder_mismatch: bool,
     /// As this candidate has last signed it.
     catalog: Option<Catalog>,
     /// The keys that this candidate has announced as the likely successor.
@@ -73,6 +76,7 @@ impl Sealer {
                 config.ladder.rendition_count(),
                 config.blocks.parameters.play_deadline(),
             ),
+            has_ladder_mismatch: false,
             catalog: None,
             next_keys: None,
             announcement: None,
@@ -85,6 +89,10 @@ impl Sealer {
 
     pub fn is_sealing(&self) -> bool {
         self.candidate.term().is_some()
+    }
+
+    pub fn has_ladder_mismatch(&self) -> bool {
+        self.has_ladder_mismatch
     }
 
     /// # Panics
@@ -105,7 +113,13 @@ impl Sealer {
         event: &StreamEvent,
     ) {
         match event {
-            StreamEvent::EpochStarted { epoch, .. } => self.candidate.record_epoch(epoch.number()),
+            StreamEvent::EpochStarted { epoch, start, .. } => {
+                self.candidate.record_epoch(epoch.number());
+                // The block log has verified the description.
+                let renditions = &start.description.unverified_value().catalog.renditions;
+                self.has_ladder_mismatch = (renditions.values().map(|rendition| &rendition.name))
+                    .ne(self.config.ladder.names());
+            }
             StreamEvent::Block { block, .. } => {
                 self.candidate.record_block(now, block.header.block);
                 (self.ladder).record_block(rendition, block.header.sealed_at, &block.media);
@@ -273,14 +287,15 @@ impl Sealer {
 
     fn create_local_state(&self, now: Time) -> LocalState {
         let list_renditions = || self.renditions.values();
+        let list_comparable = || list_renditions().filter(|_| !self.has_ladder_mismatch);
         LocalState {
             process: self.process,
-            feed_rank: (list_renditions().map(|rendition| rendition.get_feed_rank(now)))
+            feed_rank: (list_comparable().map(|rendition| rendition.get_feed_rank(now)))
                 .fold(FeedRank::NoTimeline, FeedRank::min),
             position: self.renditions[RenditionIndex::LOWEST].get_next_position(),
             has_media: list_renditions().any(|rendition| rendition.has_media(now)),
-            is_feed_ahead: list_renditions().any(Rendition::is_feed_ahead),
-            is_stream_behind: list_renditions().any(|rendition| rendition.is_stream_behind(now)),
+            is_feed_ahead: list_comparable().any(Rendition::is_feed_ahead),
+            is_stream_behind: list_comparable().any(|rendition| rendition.is_stream_behind(now)),
             is_epoch_exhausted: list_renditions().any(Rendition::is_epoch_exhausted),
         }
     }
@@ -352,7 +367,8 @@ impl Sealer {
                 .table()
                 .find_indices(&term.assignment().reporters),
             (None, Some((sealer_index, assignment)))
-                if assignment.reporters.contains(&self.candidate.id()) =>
+                if assignment.reporters.contains(&self.candidate.id())
+                    && !self.has_ladder_mismatch =>
             {
                 vec![sealer_index]
             }

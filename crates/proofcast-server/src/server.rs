@@ -3,7 +3,7 @@
 use proofcast_cluster::records::Sender;
 use proofcast_cluster::{
     BLOCK_TIMEOUT, Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput,
-    SealerOutput,
+    SealerOutput, SubscriptionStatus,
 };
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
@@ -75,7 +75,13 @@ impl Server {
         SplitterStatus {
             is_core: self.sealer.is_some(),
             is_sealer: self.node.is_sealing(),
-            subscription: self.node.get_status(),
+            subscription: SubscriptionStatus {
+                has_ladder_mismatch: self
+                    .sealer
+                    .as_ref()
+                    .is_some_and(Sealer::has_ladder_mismatch),
+                ..self.node.get_status()
+            },
             ..status
         }
     }

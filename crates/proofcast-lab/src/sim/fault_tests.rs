@@ -39,9 +39,8 @@ fn small_team_plays_through_a_partition_on_under_4_streams_of_uplink() {
     assert!(ratio >= 0.99, "TEST-3: a viewer gets {ratio}");
 }
 
-/// journal/takeover-by-offer.md has the figures at full size, where these faults also cost chunks.
+/// journal/takeover-by-offer.md has the figures at full size.
 #[test]
-#[should_panic(expected = "viewers resume after")]
 fn viewers_resume_within_800_ms_from_distant_splitters() {
     assert_fast_resumption(&[
         "deployment.splitter_delay_ms=135",
@@ -50,7 +49,6 @@ fn viewers_resume_within_800_ms_from_distant_splitters() {
 }
 
 #[test]
-#[should_panic(expected = "viewers resume after")]
 fn viewers_resume_within_800_ms_from_two_failures() {
     let faults = "faults=[
         { at_s = 10, kind = 'splitter_power_loss' },

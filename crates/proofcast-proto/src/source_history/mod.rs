@@ -174,6 +174,11 @@ impl SourceHistory {
         self.payloads.shift_indices(offset);
     }
 
+    /// Notes that the packets of `other` before this history's end were skipped, and so precede it too.
+    pub fn record_skipped_payloads(&mut self, other: &Self) {
+        (self.payloads).extend_samples(&other.payloads, 0..self.end_index);
+    }
+
     /// Continues with the source of `other` at its packet `index`, and keeps the earlier runs.
     pub fn continue_with(&mut self, mut other: Self, index: u64) {
         if !self.is_empty() {

@@ -1,6 +1,7 @@
 //! The samples of a stream without timestamps: packets that are selected, and ranked, by their content.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use proofcast_media::Packet;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,19 @@ impl PayloadSamples {
             .filter_map(|sample| sample.index.as_mut());
         (indices.chain(&mut self.outage_index))
             .for_each(|index| *index = index.saturating_add(offset));
+    }
+
+    /// Adds the samples of `other` in `indices`, as the newest ones.
+    pub fn extend_samples(&mut self, other: &Self, indices: Range<i64>) {
+        let known: HashSet<_> = self
+            .samples
+            .iter()
+            .map(|sample| sample.fingerprint)
+            .collect();
+        self.samples.extend(other.samples.iter().filter(|sample| {
+            sample.index.is_some_and(|index| indices.contains(&index))
+                && !known.contains(&sample.fingerprint)
+        }));
     }
 
     pub fn summarize(&self, end_index: i64) -> Self {

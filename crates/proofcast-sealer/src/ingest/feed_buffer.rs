@@ -122,12 +122,12 @@ impl FeedBuffer {
             if stale_count > 0 {
                 self.first_new_index = start_index + stale_count as u64;
             }
-            // A copy that has not matched since the change may still deliver the skipped packets.
-            if let Some(changed_at) = timeline.copy_changed_at
-                && !self.lock.has_matched_since(changed_at)
+            // A copy that has not matched since a skip may still deliver the skipped packets.
+            if let Some((skip_index, skipped_at)) = timeline.last_skip
+                && (self.lock.skew().is_none() || self.lock.timeline_index() <= skip_index)
                 && played.shares_payload_with(&self.history)
             {
-                let index = self.packets.find_index(changed_at + MAX_SKEW);
+                let index = self.packets.find_index(skipped_at + MAX_SKEW);
                 self.first_new_index = self.first_new_index.max(index);
             }
             self.is_stale = false;

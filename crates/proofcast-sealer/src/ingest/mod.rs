@@ -646,11 +646,12 @@ impl Ingest {
             Continuity::AfterLoss | Continuity::AfterOutage => Boundary::DISCONTINUITY,
             Continuity::NewSource => Boundary::SourceChange,
         };
-        if selection.continuity == Continuity::NewSource
-            && (self.timeline.history().source())
-                .shares_payload_with(self.feeds[&selection.source].history())
+        if selection.continuity == Continuity::AfterOutage
+            || (selection.continuity == Continuity::NewSource
+                && (self.timeline.history().source())
+                    .shares_payload_with(self.feeds[&selection.source].history()))
         {
-            self.timeline.copy_changed_at = Some(selection.due_at);
+            self.timeline.last_skip = Some((self.timeline.packets().end_index(), selection.due_at));
         }
         self.timeline.push_packet(LoggedPacket {
             summary,

@@ -3,7 +3,7 @@
 use proofcast_media::{Packet, split_packets};
 
 use super::lag_meter::{StepClock, Stream};
-use super::packet_log::{Boundary, LoggedPacket, PacketLog};
+use super::packet_log::{LoggedPacket, PacketLog};
 use super::timeline_history::TimelineHistory;
 use proofcast_proto::{PACKET_SIZE, SourceHistory, Time};
 
@@ -23,9 +23,9 @@ pub struct Timeline {
     /// For the packets of blocks. Those of feeds bring their steps.
     step_clock: StepClock,
     decayed_byte_count: f64,
-    /// When it last changed to an unlocked copy or to another sealer's packets, and so may have skipped some.
+    /// The index and the time of the packet after the last outage, unlocked copy, or jump to another sealer's blocks.
     /// Without timestamps, an earlier match then says nothing of a feed's lag.
-    pub(super) copy_changed_at: Option<Time>,
+    pub(super) last_skip: Option<(u64, Time)>,
 }
 
 impl Timeline {
@@ -141,8 +141,8 @@ impl Timeline {
                 for bytes in split_packets(packet.payload.as_deref().unwrap_or_default()) {
                     packet.summary.step_ms = self.step_clock.compute_step(packet.time, bytes);
                 }
-                if has_removed || packet.summary.boundary == Boundary::SourceChange {
-                    self.copy_changed_at = Some(packet.time);
+                if has_removed || packet.summary.boundary.is_loss() {
+                    self.last_skip = Some((index, packet.time));
                 }
                 self.push_packet(packet);
             }

@@ -280,12 +280,15 @@ fn takeover_right_after_a_gap_repeats_nothing() {
 /// See journal/forward-only-output.md for the cause that each group of seeds has.
 #[test]
 fn media_without_timestamps_and_a_known_order_is_skipped() {
-    let seeds_by_cause: [(&str, &[u64]); 5] = [
+    let seeds_by_cause: [(&str, &[u64]); 8] = [
         ("gap without a flag", &[31, 78, 138, 404]),
         ("repeat after the newest landmark", &[143, 193]),
         ("second takeover during a gap search", &[465, 541]),
         ("match before a contradicted landmark", &[299]),
         ("sealer returns to a lagging copy", &[131, 352]),
+        ("lagging copy of media that was skipped", &[2021]),
+        ("skew from before another feed's outage", &[2382]),
+        ("jump of the positions into a played gap", &[2914]),
     ];
     for (cause, seeds) in seeds_by_cause {
         for seed in seeds {

@@ -178,6 +178,23 @@ fn no_viewer_moves_while_another_core_node_has_the_feed() {
 }
 
 #[test]
+fn core_node_with_another_ladder_says_so_and_supplies_no_feed() {
+    let mut network = LadderNetwork::start(&[CORE], 3, |config| {
+        if config.server_index == 1 {
+            let names = ["other", NAMES[1], NAMES[2]].map(|name| name.parse().unwrap());
+            config.ladder = Ladder::new(names.into()).unwrap();
+        }
+    });
+    network.has_feed[0][2] = false;
+    network.run_for(8_000);
+    let [sealer, other] = [0, 1].map(|index| network.splitters[index].get_status(network.now));
+    assert!(sealer.is_sealer && !sealer.subscription.has_ladder_mismatch);
+    assert!(!other.is_sealer && other.subscription.has_ladder_mismatch);
+    assert_eq!(sealer.group.counters.repaired_feed_byte_count, 0);
+    assert_eq!(network.list_runs(2).last().unwrap().rendition, 1);
+}
+
+#[test]
 fn switch_without_room_leaves_playback_intact() {
     let mut network = LadderNetwork::start(&[CORE], 0, |config| config.limits.max_team_count = 1);
     network.configure_viewer = |_, _| {};

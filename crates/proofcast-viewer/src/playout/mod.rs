@@ -425,7 +425,7 @@ impl Playout {
                 self.epoch_entry.is_lagging = true;
                 self.search_gap_end(block, None)
             }
-            None if may_differ => self.search_gap_end(block, None),
+            None if may_differ || !is_adjacent => self.search_gap_end(block, None),
             _ => PositionCheck::Playable,
         }
     }

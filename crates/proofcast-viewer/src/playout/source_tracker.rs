@@ -97,7 +97,10 @@ impl SourceTracker {
         self.unsigned_entry = None;
         if let Some(end_position) = end_position.filter(|_| !self.played.is_empty()) {
             let lead = (self.played.end_index()).saturating_sub(convert_to_index(end_position));
-            return self.played.move_end_to(index + lead);
+            self.played.move_end_to(index + lead);
+            let offer = self.offers.iter().find(|offer| offer.epoch == epoch);
+            return (offer.into_iter())
+                .for_each(|offer| self.played.record_skipped_payloads(&offer.history));
         }
         let offer = self.get_offer(epoch);
         let (history, is_signed) = (offer.history.clone(), offer.is_signed);

@@ -32,8 +32,9 @@ const PROBE_TIMEOUT: Duration = millis(150);
 /// A connection is closed if its join is unanswered for this long, the duration of a takeover.
 const JOIN_TIMEOUT: Duration = millis(3_000);
 
-/// A splitter that a joining viewer has told of a later epoch takes a still later one within this time.
-const RENEWAL_TIMEOUT: Duration = millis(1_100);
+/// A splitter that a joining viewer has told of a later epoch takes a still later one within this time,
+/// which covers a round trip to its sealer. If it must first reserve one, the viewer tells it again.
+const RENEWAL_TIMEOUT: Duration = millis(300);
 
 /// The delay between two rounds of addresses starts here and grows by 30% per round.
 const MIN_RETRY_DELAY: Duration = millis(300);
