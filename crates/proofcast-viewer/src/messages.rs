@@ -145,6 +145,8 @@ pub(crate) struct PathStatus {
     pub unqueued_pong_at: Option<Time>,
     /// When the splitter became the viewer's active one.
     pub selected_at: Option<Time>,
+    /// When the team last moved to another group.
+    pub moved_at: Option<Time>,
     /// Whether the viewer's own process has recently paused again and again.
     pub lacks_cpu: bool,
 }

@@ -432,6 +432,7 @@ impl Viewer {
         }
         let path = paths.map(|paths| PathStatus {
             is_tunneled: paths.is_tunneled() || paths.is_udp_silent(now),
+            moved_at: self.session.moved_at(),
             ..paths.get_status()
         });
         if let Some(paths) = paths.filter(|paths| !paths.is_tunneled()) {

@@ -136,6 +136,7 @@ impl RequestView<'_> {
             demand.is_sealed |= now >= demand.sealed_at
                 && availability.is_some_and(|block| block.first_offered_at().is_some());
         }
+        (demands.iter_mut()).for_each(|demand| self.await_backlog_bursts(demand));
         demands.retain(|demand| demand.deadline - now > self.get_round_trip() + queue_delay);
         demands.sort_by_key(|demand| demand.is_backlog);
         demands

@@ -3,6 +3,7 @@
 //! It asks its neighbors while there is time, and then the cache or the splitter. One window covers
 //! all sources, so lateness never makes it request more than its downlink carries.
 
+mod backlog_bursts;
 mod burst_delay;
 mod cache_reliance;
 mod connection_policy;

@@ -43,7 +43,7 @@ pub(super) struct TeamMove {
     attempt: Option<Attempt>,
     /// The splitters of the group that the session has left.
     former_addresses: Vec<SocketAddr>,
-    assembled_at: Option<Time>,
+    moved_at: Option<Time>,
 }
 
 struct Attempt {
@@ -98,14 +98,14 @@ impl TeamMove {
         if has_moved {
             (self.attempt, self.token) = (None, None);
             self.former_addresses = paths.list_addresses().collect();
-            self.assembled_at = Some(now + ASSEMBLY_DURATION);
+            self.moved_at = Some(now);
         }
         has_moved
     }
 
     /// Returns `now`, unless the team is still assembling.
     pub fn get_assembly_time(&self, now: Time) -> Time {
-        self.assembled_at.map_or(now, |time| time.max(now))
+        (self.moved_at).map_or(now, |time| now.max(time + ASSEMBLY_DURATION))
     }
 
     /// Returns whether requests are due now. `is_silent` says whether the active splitter is.
@@ -145,6 +145,10 @@ impl Attempt {
 }
 
 impl SplitterSession {
+    pub fn moved_at(&self) -> Option<Time> {
+        self.team_move.moved_at
+    }
+
     pub fn get_region_name(&self) -> Option<String> {
         self.team_move.region.map(|region| region.to_string())
     }

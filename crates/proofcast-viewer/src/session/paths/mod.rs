@@ -314,6 +314,7 @@ impl SplitterPaths {
             unqueued_pong_at: (self.queue_report.filter(|_| !self.is_splitter_busy()))
                 .map(|(_, received_at)| received_at),
             selected_at: Some(self.selected_at),
+            moved_at: None,
             lacks_cpu: self.pauses.lacks_cpu(),
         }
     }
