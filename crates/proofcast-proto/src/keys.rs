@@ -119,6 +119,7 @@ pub(crate) enum Domain {
     MatchEnd = 18,
     SealTime = 24,
     Bulletin = 32,
+    AccountPass = 48,
 }
 
 impl SecretKey {

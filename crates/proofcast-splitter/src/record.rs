@@ -2,7 +2,6 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use bytes::Bytes;
 use proofcast_proto::wire::{AccountEvidence, AccountSeal, MeshRole, NatBehavior};
 use proofcast_proto::{
     AccountId, MatchNumber, PeerId, RegionName, RenditionIndex, SessionId, Slot,
@@ -68,8 +67,8 @@ pub enum Joiner {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AccountLink {
     pub seal: AccountSeal,
-    /// Only an edge keeps it.
-    pub ticket: Option<Bytes>,
+    /// What an edge submits in place of `seal`.
+    pub evidence: Option<Box<AccountEvidence>>,
     /// Whether it has come in a move token, which the holder of a revoked key can still make.
     pub is_from_token: bool,
 }
@@ -112,7 +111,7 @@ pub enum RelayState {
 
 impl AccountLink {
     pub fn get_evidence(&self) -> AccountEvidence {
-        (self.ticket.clone()).map_or(AccountEvidence::Seal(self.seal), AccountEvidence::Ticket)
+        (self.evidence.as_deref().cloned()).unwrap_or(AccountEvidence::Seal(self.seal))
     }
 }
 

@@ -133,6 +133,8 @@ pub fn get_channel_address(peer_id: PeerId) -> SocketAddr {
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub enum ControlEvent<'a> {
+    /// Must precede `Opened` if the remote end's key is an edge's, which is shown no ticket that it could use.
+    EdgeKey,
     /// The handshake is complete: the remote end holds a splitter key certified for the stream.
     Opened,
     /// Follows `Opened` with that key. A driver that cannot see it needs [`crate::Viewer::require_signed_welcomes`].

@@ -635,6 +635,7 @@ impl ViewerProtocol for Viewer {
     fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
         match event {
             _ if self.is_stopped() => return,
+            ControlEvent::EdgeKey => self.session.record_edge_key(connection),
             ControlEvent::Opened => {
                 let (epoch, playout) = (self.session.epochs().current(), self.media.playout());
                 let resume = ResumeState {

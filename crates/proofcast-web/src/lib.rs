@@ -203,12 +203,16 @@ impl Client {
                     id,
                     challenge,
                     splitter_key,
+                    is_edge,
                 } if self.gateway.has_connection(id) => {
                     self.gateway.record_key(id, splitter_key);
                     let proof =
                         IdentityProof::sign(self.config.stream, &self.config.identity, &challenge);
                     self.gateway
                         .push_message(BrowserMessage::Identify(id, proof));
+                    if is_edge {
+                        (self.viewer).handle_control(now, id, ControlEvent::EdgeKey);
+                    }
                     self.viewer.handle_control(now, id, ControlEvent::Opened);
                 }
                 GatewayMessage::Control(id, message) if self.gateway.has_connection(id) => self

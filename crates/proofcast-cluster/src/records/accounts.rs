@@ -19,6 +19,8 @@ pub struct TicketUse {
     pub peer_id: PeerId,
     /// A session, and the wait for a match, outlast the ticket.
     pub allows_expired: bool,
+    /// Whether a ticket that names no identity fails with [`TicketError::WrongIdentity`].
+    pub requires_binding: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,8 +38,8 @@ pub struct EvidenceTable {
 }
 
 impl RecordSet {
-    /// Returns the account of `peer_id` if `evidence` is its valid ticket, or a seal of this process's key
-    /// or of a core node's.
+    /// Returns the account of `peer_id` if `evidence` is a ticket or a pass that is bound to it, or a seal of
+    /// this process's key or of a core node's.
     pub fn verify_account(
         &self,
         peer_id: PeerId,
@@ -50,8 +52,14 @@ impl RecordSet {
                 let ticket_use = TicketUse {
                     peer_id,
                     allows_expired: true,
+                    requires_binding: true,
                 };
                 verify_ticket(str::from_utf8(ticket).ok()?, ticket_use).ok()
+            }
+            AccountEvidence::Pass(pass) => {
+                let is_revoked =
+                    (self.trust.revocations()).contains_key(pass.certificate().subject);
+                (pass.verify(self.config.stream, peer_id)).filter(|_| !is_revoked)
             }
             AccountEvidence::Seal(seal) => (self.seal_keys.iter())
                 .filter(|known| {

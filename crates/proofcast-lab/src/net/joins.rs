@@ -41,7 +41,9 @@ impl PendingJoins {
                 // Such as the match status, which precedes the answer.
                 _ => return None,
             },
-            ControlEvent::Opened | ControlEvent::Authenticated(_) => return None,
+            ControlEvent::EdgeKey | ControlEvent::Opened | ControlEvent::Authenticated(_) => {
+                return None;
+            }
             _ => None,
         };
         self.0.remove(&connection);

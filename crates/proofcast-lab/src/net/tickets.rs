@@ -41,6 +41,7 @@ impl TicketIssuer {
             .sign_ticket(PublicKey([0; 32]))
             .context("--ticket-key cannot sign")?;
         let ticket_use = TicketUse {
+            requires_binding: false,
             peer_id: PublicKey([0; 32]),
             allows_expired: false,
         };

@@ -148,14 +148,14 @@ mod tests {
 
     use super::*;
 
-    /// `tests/fixtures/geoip/generate.py` lists the networks of the databases there.
+    /// `fixtures/geoip/generate.py` lists the networks of the databases there.
     fn load_text(first_lines: &str, regions: &str) -> Result<RegionTable, String> {
         let text = format!(
             "{first_lines}\nstream = '{}'\nkey_file = 'a'\ncertificate_file = 'b'\nplacement_key_file = 'c'\n\
              [store]\nurl = 'sqlite://d'\n[groups]\nmain = ['a:1']\n{regions}",
             proofcast_proto::SecretKey::from_bytes(&[1; 32]).public_key()
         );
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/geoip/splitter.toml");
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/geoip/splitter.toml");
         (ConfigFile::parse(&path, &text).and_then(|config| config.load_regions()))
             .map_err(|error| error.to_string())
     }

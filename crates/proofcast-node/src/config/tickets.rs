@@ -99,9 +99,9 @@ impl TicketConfig {
             if token.claims.not_before >= Some(u64::MAX as f64) {
                 return Err(TicketError::NotYetValid);
             }
-            if (token.claims.proofcast_peer_id)
-                .is_some_and(|id| id.parse() != Ok(ticket_use.peer_id))
-            {
+            if (token.claims.proofcast_peer_id).map_or(ticket_use.requires_binding, |id| {
+                id.parse() != Ok(ticket_use.peer_id)
+            }) {
                 return Err(TicketError::WrongIdentity);
             }
             match token.claims.sub.as_str() {
@@ -228,6 +228,7 @@ mod tests {
         let ticket_use = TicketUse {
             peer_id: PEER_ID,
             allows_expired: false,
+            requires_binding: false,
         };
         move |ticket| verify_ticket(ticket, ticket_use)
     }
@@ -245,6 +246,7 @@ mod tests {
             (PublicKey([8; 32]), true, Err(WrongIdentity)),
         ] {
             let ticket_use = TicketUse {
+                requires_binding: true,
                 peer_id,
                 allows_expired,
             };

@@ -24,7 +24,7 @@ use super::Gateway;
 use super::outbox::Outbox;
 use crate::connection::{Connection, InboundMessage, LINGER_TIMEOUT, MessageSender};
 use crate::network::{SystemNetwork, canonicalize_address, create_socket};
-use crate::tls::{HandshakeRefusal, export_challenge};
+use crate::tls::{HandshakeRefusal, export_challenge, has_core_key};
 
 /// A splitter answers a member's pings and a waiting viewer's joins several times in this time.
 const SPLITTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -78,7 +78,8 @@ enum FrameAuthor {
 }
 
 enum Update {
-    Opened([u8; 32], PublicKey),
+    /// With the challenge, the key, and whether that is an edge's.
+    Opened([u8; 32], PublicKey, bool),
     Message(InboundMessage),
     Closed,
     Refused(HandshakeRefusal),
@@ -289,7 +290,12 @@ impl BrowserRelay {
             }
             if let Ok((stream, key)) = result {
                 gateway.splitter_names.record_success(address);
-                send_update(Update::Opened(export_challenge(stream.get_ref().1), key));
+                let state = stream.get_ref().1;
+                send_update(Update::Opened(
+                    export_challenge(state),
+                    key,
+                    !has_core_key(state),
+                ));
                 let handle_message = |message| send_update(Update::Message(message));
                 (connection.exchange_messages(stream, MAX_SPLITTER_MESSAGE_SIZE, handle_message))
                     .await;
@@ -303,10 +309,11 @@ impl BrowserRelay {
             return;
         }
         let message = match update {
-            Update::Opened(challenge, splitter_key) => GatewayMessage::Challenge {
+            Update::Opened(challenge, splitter_key, is_edge) => GatewayMessage::Challenge {
                 id,
                 challenge,
                 splitter_key,
+                is_edge,
             },
             Update::Message(message) => {
                 self.splitter_heard_at = Instant::now();

@@ -22,9 +22,9 @@ use tokio_rustls::{TlsConnector, client};
 
 pub use self::refusal::HandshakeRefusal;
 #[cfg(feature = "splitter")]
-pub use self::server::{ClientClaim, ClientIdentity, PendingHandshake, TlsServer};
+pub(crate) use self::server::export_challenge;
 #[cfg(feature = "splitter")]
-pub(crate) use self::server::{export_challenge, get_certificate, has_core_key};
+pub use self::server::{ClientClaim, ClientIdentity, PendingHandshake, TlsServer};
 use crate::network::Network;
 use crate::trust::TrustStore;
 
@@ -193,6 +193,19 @@ impl ServerCertVerifier for Verifier {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         vec![SignatureScheme::ED25519]
     }
+}
+
+/// Returns the certificate of a remote splitter, which the handshake has verified.
+pub(crate) fn get_certificate(
+    connection: &rustls::CommonState,
+) -> Option<proofcast_proto::Certificate> {
+    proofcast_proto::Certificate::from_bytes(connection.peer_certificates()?.first()?).ok()
+}
+
+/// Returns whether the remote end has a key that may certify epochs.
+pub(crate) fn has_core_key(connection: &rustls::CommonState) -> bool {
+    get_certificate(connection)
+        .is_some_and(|certificate| certificate.role == proofcast_proto::Role::Splitter)
 }
 
 /// The protocol ID ends with the stream name, so no handshake succeeds between two streams.

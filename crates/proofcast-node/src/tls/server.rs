@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use proofcast_proto::{Certificate, PeerId, PublicKey, Role, SecretKey, SessionId, StreamId};
+use proofcast_proto::{Certificate, PeerId, PublicKey, SecretKey, SessionId, StreamId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -183,16 +183,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PendingHandshake<S> {
 pub(crate) fn export_challenge<Data>(connection: &rustls::ConnectionCommon<Data>) -> [u8; 32] {
     (connection.export_keying_material([0; 32], CHALLENGE_LABEL, None))
         .expect("the handshake is complete")
-}
-
-/// Returns the certificate of a remote splitter, which the handshake has verified.
-pub(crate) fn get_certificate(connection: &rustls::CommonState) -> Option<Certificate> {
-    Certificate::from_bytes(connection.peer_certificates()?.first()?).ok()
-}
-
-/// Returns whether the remote end has a key that may certify epochs.
-pub(crate) fn has_core_key(connection: &rustls::CommonState) -> bool {
-    get_certificate(connection).is_some_and(|certificate| certificate.role == Role::Splitter)
 }
 
 impl ClientCertVerifier for Verifier {

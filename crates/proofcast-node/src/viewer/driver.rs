@@ -72,6 +72,7 @@ pub struct DriverOptions {
 }
 
 enum Update {
+    EdgeKey,
     Opened,
     Authenticated(proofcast_proto::PublicKey),
     Message(InboundMessage),
@@ -288,6 +289,9 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
                 Ok(result) => result,
                 Err(error) => return send_update(Update::Failed(address, error)),
             };
+            if !crate::tls::has_core_key(stream.get_ref().1) {
+send_update(Update::EdgeKey);
+}
             send_update(Update::Opened);
             send_update(Update::Authenticated(key));
             let handle_message = |message| send_update(Update::Message(message));
@@ -306,7 +310,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
                 (self.connected_at, self.connection_error) = (Some(self.clock.now()), None)
             }
             Update::Failed(address, error) => self.record_failure(*address, error),
-            Update::Authenticated(_) | Update::Message(_) | Update::Closed => {}
+            Update::EdgeKey | Update::Authenticated(_) | Update::Message(_) | Update::Closed => {}
         }
         if !self.connections.contains_key(&id) {
             return;
@@ -314,6 +318,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         let unix_time = self.tls.trust().clamp_time(std::time::SystemTime::now());
         self.protocol.set_unix_time(unix_time.as_secs());
         let event = match &update {
+            Update::EdgeKey => ControlEvent::EdgeKey,
             Update::Opened => ControlEvent::Opened,
             Update::Authenticated(key) => ControlEvent::Authenticated(*key),
             Update::Message(message) => ControlEvent::Message(&message.bytes),

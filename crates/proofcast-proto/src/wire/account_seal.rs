@@ -25,8 +25,9 @@ pub struct AccountSealKey([u8; 32]);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccountEvidence {
     Seal(AccountSeal),
-    /// An edge keeps the ticket, because no core node accepts its seals.
+    /// One that is bound to the identity. An edge keeps it or the pass, because no core node accepts its seals.
     Ticket(Bytes),
+    Pass(Box<super::AccountPass>),
 }
 
 impl fmt::Debug for AccountSealKey {

@@ -73,6 +73,8 @@ pub enum SplitterMessage {
     StreamHistory(super::SignedStreamHistory),
     /// Precedes [`Refusal::MatchEnded`], which ends nothing without it.
     MatchEnd(Box<CertifiedMatchEnd>),
+    /// From a core node, before an answer that may lead the viewer to an edge.
+    AccountPass(Box<super::AccountPass>),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.
@@ -190,6 +192,10 @@ pub struct Join {
     pub version: u8,
     pub monitor_credential: Option<Certificate>,
     pub ticket: Option<String>,
+    /// Whether the viewer has a ticket that it does not show this splitter, whose key is an edge's.
+    pub withholds_ticket: bool,
+    /// Stands in for that ticket.
+    pub account_pass: Option<Box<super::AccountPass>>,
     pub resume: Option<Box<Resume>>,
     /// `None` if the viewer has played nothing yet, from a session or from a cache.
     pub played: Option<Box<PlayedPosition>>,
@@ -374,6 +380,8 @@ impl Default for Join {
             version: crate::PROTOCOL_VERSION,
             monitor_credential: None,
             ticket: None,
+            withholds_ticket: false,
+            account_pass: None,
             resume: None,
             played: None,
             max_peer_count: None,

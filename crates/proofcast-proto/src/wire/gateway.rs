@@ -42,6 +42,8 @@ pub enum GatewayMessage {
         /// Exported from the connection's TLS session, so no other has it.
         challenge: [u8; 32],
         splitter_key: PublicKey,
+        /// Whether that key is an edge's.
+        is_edge: bool,
     },
     Control(ConnectionId, Bytes),
     Closed(ConnectionId),

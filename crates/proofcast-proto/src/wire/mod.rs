@@ -1,5 +1,6 @@
 //! What viewers and splitters send to each other. docs/protocol.md gives the byte layouts.
 
+mod account_pass;
 mod account_seal;
 mod control;
 mod datagram;
@@ -18,6 +19,7 @@ mod stream_history;
 mod waiting_pass;
 mod welcome_signature;
 
+pub use account_pass::{AccountPass, is_ticket_bound};
 pub use account_seal::{AccountEvidence, AccountSeal, AccountSealKey};
 pub use control::{
     EdgeQuotas, EpochStart, Join, MAX_FAILED_ADDRESS_COUNT, MAX_MEDIA_CONNECTION_COUNT,

@@ -1,5 +1,6 @@
 //! The state machines and parsers under hostile input, on an in-memory network.
 
+mod account_passes;
 mod address_views;
 mod ban_replication;
 mod ban_retention;

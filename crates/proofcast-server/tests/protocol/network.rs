@@ -383,8 +383,22 @@ impl Network {
 
     /// Sends a join with no viewer behind it, and returns the connection if it is admitted.
     pub fn try_join(&mut self, identity_index: usize, address: SocketAddr) -> Option<ConnectionId> {
-        let join = ViewerMessage::Join(Join::default());
-        let (splitter, connection) = (&mut self.splitters[0], ConnectionId(self.random.random()));
+        self.try_join_at(0, identity_index, address, Join::default())
+    }
+
+    /// The same for any splitter and join.
+    pub fn try_join_at(
+        &mut self,
+        index: usize,
+        identity_index: usize,
+        address: SocketAddr,
+        join: Join,
+    ) -> Option<ConnectionId> {
+        let join = ViewerMessage::Join(join);
+        let (splitter, connection) = (
+            &mut self.splitters[index],
+            ConnectionId(self.random.random()),
+        );
         splitter.handle_connection(
             self.now,
             connection,
@@ -794,6 +808,11 @@ impl Network {
                     queue_delay: Duration::ZERO,
                 },
             );
+            if (self.splitter_configs.get(splitter_index))
+                .is_some_and(|config| config.certificate.role.is_edge())
+            {
+                self.notify_viewer(id, ControlEvent::EdgeKey);
+            }
             self.notify_viewer(id, ControlEvent::Opened);
         }
     }

@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use proofcast_cluster::records::{BanSet, TicketUse, TicketVerifier};
+use proofcast_cluster::records::BanSet;
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{GroupKey, Join, Refusal, TicketError, WaitingPass};
+use proofcast_proto::wire::{GroupKey, Join, Refusal, WaitingPass};
 use proofcast_proto::{
     AccountId, MatchNumber, PeerId, RegionName, RenditionIndex, RevocationList, Role, SessionId,
     StreamId, Time, millis,
 };
 
+use super::account_checker::AccountChecker;
 use super::bans::{Backoff, BanDebts};
 use super::connection_table::Connection;
 use super::directory::Directory;
@@ -35,7 +36,7 @@ const THROTTLED_ADDRESS_BURST: f64 = 32.0;
 pub struct AdmissionController {
     stream: StreamId,
     placement_secret: [u8; 32],
-    ticket_verifier: Option<TicketVerifier>,
+    pub accounts: AccountChecker,
     regions: RegionTable,
     prefix_fairness: bool,
     new_identity_limiter: JoinLimiter,
@@ -113,8 +114,8 @@ pub enum Decision {
     Resume(SessionId),
     /// Pass the applicant to [`AdmissionController::record_admission`] once it has a slot.
     Admit(Applicant),
-    /// To another group.
-    Redirect(Vec<SocketAddr>),
+    /// To another group, with the viewer's account.
+    Redirect(Vec<SocketAddr>, Option<AccountId>),
 }
 
 impl AdmissionController {
@@ -123,7 +124,7 @@ impl AdmissionController {
         Self {
             stream: config.stream,
             placement_secret: config.placement_secret,
-            ticket_verifier: config.ticket_verifier.clone(),
+            accounts: AccountChecker::new(config),
             regions: config.regions.clone(),
             prefix_fairness: limits.prefix_fairness,
             new_identity_limiter: JoinLimiter::new(limits),
@@ -208,7 +209,7 @@ impl AdmissionController {
                         &request.join.failed_addresses,
                     )
                 {
-                    return Ok(Decision::Redirect(addresses));
+                    return Ok(Decision::Redirect(addresses, applicant.account));
                 }
                 // A viewer that has played gains nothing here, and may still have a session elsewhere.
                 check_condition(
@@ -285,25 +286,26 @@ impl AdmissionController {
         }))
     }
 
-    /// Checks the credentials of a viewer that waits for a match, and returns its pass if it has a ticket.
+    /// Checks the credentials of a viewer that waits for a match, and returns its account and its pass if it has a ticket.
     pub fn issue_waiting_pass(
         &self,
         request: &JoinRequest,
         conditions: JoinConditions,
-    ) -> Result<Option<WaitingPass>, Refusal> {
+    ) -> Result<Option<(AccountId, WaitingPass)>, Refusal> {
         let Applicant {
             peer_id, account, ..
         } = self.check_credentials(request, conditions)?;
         conditions.bans.check_viewer(peer_id, account)?;
         Ok(account.map(|account| {
-            WaitingPass::issue(
+            let pass = WaitingPass::issue(
                 self.stream,
                 &self.placement_secret,
                 peer_id,
                 account,
                 conditions.match_state.into_started().number,
                 conditions.unix_time_s,
-            )
+            );
+            (account, pass)
         }))
     }
 
@@ -353,7 +355,9 @@ impl AdmissionController {
                 check_condition(is_valid, Refusal::InvalidCredential)?;
                 None
             }
-            None => (self.find_account(request, conditions)).map_err(Refusal::InvalidTicket)?,
+            None => {
+                (self.accounts.find_account(request, conditions)).map_err(Refusal::InvalidTicket)?
+            }
         };
         Ok(Applicant {
             rendition: RenditionIndex::LOWEST,
@@ -370,47 +374,6 @@ impl AdmissionController {
             played_at: (join.played.as_ref())
                 .map(|played| conditions.now - millis(played.age_ms.into())),
         })
-    }
-
-    /// Returns `None` on a stream without tickets.
-    fn find_account(
-        &self,
-        request: &JoinRequest,
-        conditions: JoinConditions,
-    ) -> Result<Option<AccountId>, TicketError> {
-        let Some(verify_ticket) = &self.ticket_verifier else {
-            return Ok(None);
-        };
-        let (pass, peer_id) = (
-            request.join.waiting_pass.as_ref(),
-            request.connection.peer_id,
-        );
-        let ticket = request.join.ticket.as_deref().ok_or(TicketError::Missing)?;
-        let verify = |allows_expired| {
-            verify_ticket(
-                ticket,
-                TicketUse {
-                    peer_id,
-                    allows_expired,
-                },
-            )
-        };
-        // An edge can issue a pass, so only the ticket names the account.
-        let account = verify(false).or_else(|error| {
-            pass.and_then(|pass| {
-                let match_number = conditions.match_state.into_started().number;
-                pass.verify(
-                    self.stream,
-                    &self.placement_secret,
-                    peer_id,
-                    match_number,
-                    conditions.unix_time_s,
-                )
-            })
-            .filter(|account| verify(true) == Ok(*account))
-            .ok_or(error)
-        })?;
-        Ok(Some(account))
     }
 
     fn get_rejoin_budget(&mut self, placement_hash: u64) -> &mut TokenBucket {

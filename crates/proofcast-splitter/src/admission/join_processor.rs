@@ -259,12 +259,17 @@ impl JoinProcessor {
                     .layout
                     .select_rendition(&request.join);
                 request.applicant = Some(applicant);
+                let evidence = (self.controller.accounts).create_evidence(
+                    &request,
+                    applicant.account,
+                    conditions,
+                );
                 // A crashed member's slot is used before a live member is evicted.
                 let may_evict = !may_defer || list_checked_teams(applicant, membership).is_empty();
                 membership
                     .admit_member(
                         now,
-                        (applicant, request.join.ticket.as_deref()),
+                        (applicant, evidence),
                         conditions.match_state.number,
                         may_evict,
                         outbox,
@@ -274,7 +279,8 @@ impl JoinProcessor {
                         self.admission_count += 1;
                     })
             }
-            Ok(Decision::Redirect(addresses)) => {
+            Ok(Decision::Redirect(addresses, account)) => {
+                self.send_account_pass(&request, account, conditions, outbox);
                 self.reject_join(
                     connection,
                     SplitterMessage::Redirect(addresses),
@@ -331,10 +337,15 @@ impl JoinProcessor {
             }
             (Err(Refusal::NoMatch), _) => {
                 let result = self.controller.issue_waiting_pass(&request, conditions);
-                if let Ok(Some(pass)) = result {
+                if let Ok(Some((account, pass))) = result {
+                    self.send_account_pass(&request, Some(account), conditions, outbox);
                     outbox.send_control(connection.id, SplitterMessage::WaitingPass(pass));
                 }
-                (Some(result.err().unwrap_or(Refusal::NoMatch).into()), None)
+                let refusal = result.err().unwrap_or(Refusal::NoMatch);
+                (
+                    Some(self.create_refusal(&request, refusal, conditions)),
+                    None,
+                )
             }
             (Err(Refusal::MatchEnded), _) => {
                 if let Some(end) = conditions.signed_match_end {
@@ -353,6 +364,10 @@ impl JoinProcessor {
                 }
                 (Some(Refusal::MatchEnded.into()), None)
             }
+            (Err(refusal @ Refusal::InvalidTicket(_)), _) => (
+                Some(self.create_refusal(&request, refusal, conditions)),
+                None,
+            ),
             (Err(refusal), _) => {
                 let is_deferred = refusal == Refusal::AtCapacity
                     && may_defer
@@ -364,6 +379,45 @@ impl JoinProcessor {
             self.reject_join(connection, reply, membership, outbox);
         }
         outcome
+    }
+
+    fn send_account_pass(
+        &self,
+        request: &JoinRequest,
+        account: Option<proofcast_proto::AccountId>,
+        conditions: JoinConditions,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(pass) = (self.controller.accounts).issue_pass(request, account, conditions) {
+            outbox.send_control(
+                request.connection.id,
+                SplitterMessage::AccountPass(pass.into()),
+            );
+        }
+    }
+
+    /// A viewer that lacks only a pass is redirected to the core instead.
+    fn create_refusal(
+        &self,
+        request: &JoinRequest,
+        refusal: Refusal,
+        conditions: JoinConditions,
+    ) -> SplitterMessage {
+        match refusal {
+            Refusal::InvalidTicket(error)
+                if self.controller.accounts.needs_core(&request.join, error) =>
+            {
+                let (seed, failed_addresses) = (
+                    request.connection.peer_id.0[2].into(),
+                    &request.join.failed_addresses,
+                );
+                (conditions
+                    .directory
+                    .select_core_group(conditions.now, seed, failed_addresses))
+                .map_or(Refusal::NotActive.into(), SplitterMessage::Redirect)
+            }
+            refusal => refusal.into(),
+        }
     }
 
     /// Defers a member without UDP, which cannot be told of a takeover. Returns whether it did.

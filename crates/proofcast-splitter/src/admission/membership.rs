@@ -9,7 +9,7 @@ mod replication;
 
 use std::net::IpAddr;
 
-use proofcast_proto::wire::{AccountSealKey, MoveTokenKey, Refusal};
+use proofcast_proto::wire::{AccountEvidence, AccountSealKey, MoveTokenKey, Refusal};
 use proofcast_proto::{MatchNumber, RenditionIndex, SessionId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -43,7 +43,6 @@ pub struct Membership {
     newcomers: Newcomers,
     token_key: MoveTokenKey,
     seal_key: AccountSealKey,
-    keeps_tickets: bool,
     random: StdRng,
 }
 
@@ -60,7 +59,6 @@ impl Membership {
             newcomers: Newcomers::default(),
             token_key: MoveTokenKey::new(&config.placement_secret, config.stream),
             seal_key: AccountSealKey::new(&config.key),
-            keeps_tickets: !config.is_core,
             random: StdRng::from_seed(seed),
         }
     }
@@ -86,7 +84,7 @@ impl Membership {
     pub fn admit_member(
         &mut self,
         now: Time,
-        (applicant, ticket): (Applicant, Option<&str>),
+        (applicant, evidence): (Applicant, Option<AccountEvidence>),
         match_number: MatchNumber,
         may_evict: bool,
         outbox: &mut Outbox,
@@ -143,8 +141,7 @@ impl Membership {
             account_link: account.map(|account| AccountLink {
                 seal: self.seal_key.seal_account(peer_id, account),
                 is_from_token: false,
-                ticket: (ticket.filter(|_| self.keeps_tickets))
-                    .map(|ticket| ticket.to_owned().into()),
+                evidence: evidence.map(Box::new),
             }),
             placement_hash,
             source,

@@ -1,5 +1,6 @@
 //! The control plane for viewers: who may join, which team each is in, and who is banned.
 
+mod account_checker;
 mod address_cookies;
 mod arrivals;
 mod bans;

@@ -4,7 +4,7 @@ use crate::record::SessionMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{MoveTokenKey, Notice};
+use proofcast_proto::wire::{AccountEvidence, MoveTokenKey, Notice};
 use proofcast_proto::{SessionId, Time, millis};
 use rand::Rng;
 
@@ -180,8 +180,8 @@ impl SentNotices {
             record: record.clone(),
         };
         if let Some(link) = &mut claim.record.account_link {
-            // A token must fit one datagram.
-            link.ticket = None;
+            // A token must fit one datagram, which only a pass always does.
+            (link.evidence).take_if(|evidence| matches!(**evidence, AccountEvidence::Ticket(_)));
         }
         let token = context.key.seal_token(random.random(), &claim);
         outbox.send_notice(record.session, Notice::MoveToken(token));

@@ -5,6 +5,7 @@ use crate::api::ViewerEvent;
 use crate::messages::StreamUpdate;
 use proofcast_proto::wire::{
     Join, JoinProbe, ProbeVerdict, Refusal, Resume, SplitterMessage, ViewerMessage, encode_message,
+    is_ticket_bound,
 };
 use proofcast_proto::{ConnectionId, PROTOCOL_VERSION, Time};
 use rand::Rng;
@@ -38,19 +39,31 @@ impl SplitterSession {
 
     pub fn set_ticket(&mut self, ticket: String) {
         self.ticket = Some(ticket);
+        // The new ticket may be another account's.
+        self.ticket_renewal.account_pass = None;
+    }
+
+    /// Precedes [`Self::handle_opened`].
+    pub fn record_edge_key(&mut self, connection: ConnectionId) {
+        self.ticket_renewal.edge_connections.insert(connection);
     }
 
     /// Sends a join on `connection`, unless the search no longer needs it.
     pub fn handle_opened(&mut self, now: Time, connection: ConnectionId, mut resume: ResumeState) {
+        let is_edge = self.ticket_renewal.edge_connections.remove(&connection);
         if self.media_connections.handle_opened(connection)
             || !self.connector.handle_opened(now, connection)
         {
             return;
         }
+        let withholds_ticket = is_edge
+            && (self.ticket.as_ref()).is_some_and(|ticket| !is_ticket_bound(ticket, self.peer_id));
         let mut join = Join {
             version: PROTOCOL_VERSION,
             monitor_credential: self.monitor_credential.clone(),
-            ticket: self.ticket.clone(),
+            ticket: self.ticket.clone().filter(|_| !withholds_ticket),
+            withholds_ticket,
+            account_pass: (self.ticket_renewal.account_pass.clone()).filter(|_| withholds_ticket),
             max_peer_count: self.max_peer_count,
             max_bitrate_kbps: resume.max_bitrate_kbps,
             played: resume.played.take().map(Box::new),
@@ -195,6 +208,7 @@ impl SplitterSession {
                 }
                 self.handle_match_times(now, times)
             }
+            SplitterMessage::AccountPass(pass) => self.ticket_renewal.account_pass = Some(pass),
             SplitterMessage::WaitingPass(pass) => self.ticket_renewal.set_waiting_pass(pass),
             SplitterMessage::WelcomeSignature(signature) => {
                 if let Some(verifier) = &mut self.welcome_verifier {

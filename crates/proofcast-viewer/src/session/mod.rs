@@ -56,6 +56,7 @@ use welcome_verifier::WelcomeVerifier;
 /// The viewer's relation to its splitters. Call [`Self::poll_event`] after each input.
 pub(crate) struct SplitterSession {
     monitor_credential: Option<Certificate>,
+    peer_id: proofcast_proto::PeerId,
     ticket: Option<String>,
     ticket_renewal: TicketRenewal,
     /// `None` if the connections themselves authenticate the splitter.
@@ -104,6 +105,7 @@ impl SplitterSession {
         let group_key = GroupKey::from_peer_id(config.identity.public_key());
         Self {
             monitor_credential: config.monitor_credential.clone(),
+            peer_id: config.identity.public_key(),
             ticket: config.ticket.clone(),
             ticket_renewal: TicketRenewal::default(),
             welcome_verifier: None,

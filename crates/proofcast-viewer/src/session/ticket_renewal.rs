@@ -1,9 +1,10 @@
 //! Keeps a viewer whose ticket has expired admissible: by a waiting pass, or by waiting for a new ticket.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use proofcast_proto::wire::{Refusal, TicketError, WaitingPass};
-use proofcast_proto::{Time, millis};
+use proofcast_proto::wire::{AccountPass, Refusal, TicketError, WaitingPass};
+use proofcast_proto::{ConnectionId, Time, millis};
 
 /// How long a viewer retries with an expired ticket; allows a login service to restart.
 const RENEWAL_TIMEOUT: Duration = millis(60_000);
@@ -14,6 +15,9 @@ pub(super) struct TicketRenewal {
     /// Whether the ticket may have been valid at the first join: that was admitted or told to retry.
     was_accepted: bool,
     waiting_pass: Option<Box<WaitingPass>>,
+    pub account_pass: Option<Box<AccountPass>>,
+    /// The connections to edges that have not reported their opening yet.
+    pub edge_connections: BTreeSet<ConnectionId>,
     /// The time of the first refusal of an expired ticket since the last admission.
     refused_at: Option<Time>,
 }

@@ -26,6 +26,7 @@ mod nginx;
 mod partitions;
 mod proxy;
 mod records;
+mod regions;
 mod reports;
 mod restarts;
 mod restore;

@@ -55,7 +55,7 @@ fn records_reach_an_edge_at_once_after_a_cut_and_after_a_restart() {
 #[test]
 fn ban_of_an_edge_binds_every_node_without_the_store() {
     let (mut site, ban) = (Site::start(&GROUP_NAMES), create_account_ban());
-    site.report_ban(2, &ban, create_ticket(ACCOUNT_NAME));
+    site.report_ban(2, &ban, create_pass(ACCOUNT_NAME));
     assert!(site.is_confirmed(2));
     for (index, set) in site.sets.iter().enumerate() {
         assert_eq!(site.list_spooled(index), [DurableRecord::Ban(ban.clone())]);
@@ -75,7 +75,7 @@ fn ban_of_an_edge_binds_every_node_without_the_store() {
 fn cut_off_edge_enforces_a_ban_at_once_and_submits_it_after_a_restart() {
     let (mut site, ban) = (Site::start(&GROUP_NAMES), create_account_ban());
     site.isolate_node(2);
-    site.report_ban(2, &ban, create_ticket(ACCOUNT_NAME));
+    site.report_ban(2, &ban, create_pass(ACCOUNT_NAME));
     assert!(
         site.sets[2]
             .bans()
@@ -114,7 +114,7 @@ fn edge_adds_the_account_to_the_ban_of_another_group() {
         site.report_ban(4, &create_ban(1, None), None);
         site.apply_input(
             2,
-            RecordInput::Proven(key.into(), create_ticket(ACCOUNT_NAME)),
+            RecordInput::Proven(key.into(), create_pass(ACCOUNT_NAME)),
         );
         assert_eq!(site.is_confirmed(4), is_confirmed);
         let expected = [true, is_confirmed, true, true, true];

@@ -10,7 +10,7 @@ mod stolen_edge_key;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use proofcast_proto::wire::{AccountSealKey, TicketError, encode_message};
+use proofcast_proto::wire::{AccountPass, AccountSealKey, TicketError, encode_message};
 use proofcast_proto::{
     AccountId, Accusation, BlockId, Certificate, Content, ContentKind, EpochCertificate, Evidence,
     MatchNumber, Proof, RelayStatement, Revocation, Role, SecretKey, StreamId,
@@ -240,7 +240,7 @@ fn create_config(group_names: &[&str], own_index: usize) -> RecordConfig {
         seal_key: AccountSealKey::new(&key),
         ticket_verifier: Some(Arc::new(|ticket, ticket_use| {
             match Vec::from_iter(ticket.split(':'))[..] {
-                ["ticket", name] => Ok(AccountId::from_name(name)),
+                ["ticket", name] if !ticket_use.requires_binding => Ok(AccountId::from_name(name)),
                 ["ticket", name, id] if id.parse() == Ok(ticket_use.peer_id) => {
                     Ok(AccountId::from_name(name))
                 }
@@ -342,6 +342,31 @@ fn create_account_ban() -> Ban {
 
 fn create_ticket(text: &str) -> Option<AccountEvidence> {
     Some(AccountEvidence::Ticket(format!("ticket:{text}").into()))
+}
+
+/// Returns the pass that process 0 has issued to the forger of [`create_account_ban`].
+fn create_pass(account_name: &str) -> Option<AccountEvidence> {
+    issue_pass(
+        &create_config(&["main"], 0),
+        0,
+        create_ban(1, None).key.peer_id,
+        account_name,
+    )
+}
+
+/// `config` is that of the process at `index`.
+fn issue_pass(
+    config: &RecordConfig,
+    index: usize,
+    peer_id: PeerId,
+    account_name: &str,
+) -> Option<AccountEvidence> {
+    let (issuer, account) = (
+        (&create_node_key(index), &config.certificate),
+        AccountId::from_name(account_name),
+    );
+    let pass = AccountPass::issue(config.stream, issuer, peer_id, account, 0);
+    Some(AccountEvidence::Pass(pass.into()))
 }
 
 fn create_revocation(node_index: usize) -> DurableRecord {

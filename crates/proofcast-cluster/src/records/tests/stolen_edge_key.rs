@@ -138,6 +138,14 @@ fn thief_that_forges_with_a_key_of_its_own_gets_no_other_account_banned() {
         Some(AccountEvidence::Ticket("forged:victim".into())),
         create_ticket(&format!("victim:{VICTIM}")),
         create_ticket("thief"),
+        create_ticket("victim"),
+        issue_pass(&create_config(&GROUP_NAMES, 0), 0, VICTIM, "victim"),
+        issue_pass(
+            &create_config(&GROUP_NAMES, THIEF),
+            THIEF,
+            ban.key.peer_id,
+            "victim",
+        ),
     ] {
         let mut site = Site::start(&GROUP_NAMES);
         for _ in 0..2 {
@@ -159,18 +167,12 @@ fn thief_that_forges_with_a_key_of_its_own_gets_no_other_account_banned() {
     }
 }
 
-/// See journal/account-evidence.md.
 #[test]
-#[should_panic(expected = "known issue: an edge can use an unbound ticket that it has seen")]
 fn thief_that_has_seen_an_unbound_ticket_gets_no_account_banned() {
     let mut site = Site::start(&GROUP_NAMES);
     let body = RecordBody::Submission(create_ban(1, Some("victim")), create_ticket("victim"));
     site.inject_body(THIEF, 0, body);
-    assert_eq!(
-        site.list_account_bans("victim"),
-        [false; 5],
-        "known issue: an edge can use an unbound ticket that it has seen"
-    );
+    assert_eq!(site.list_account_bans("victim"), [false; 5]);
 }
 
 #[test]

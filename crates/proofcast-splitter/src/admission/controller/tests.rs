@@ -3,6 +3,8 @@ use std::sync::Arc;
 use proofcast_proto::wire::Resume;
 use proofcast_proto::{Certificate, ConnectionId, Slot};
 
+use proofcast_proto::wire::TicketError;
+
 use super::*;
 use crate::event::BanKey;
 use crate::record::{Location, MemberRecord};
@@ -183,13 +185,13 @@ fn waiting_pass_excuses_only_the_expiry_of_a_ticket_of_its_account() {
         request.join.ticket = ticket.map(str::to_owned);
         let pass = run_in_group(Service::Everyone, |conditions, _| {
             assert_eq!(
-                controller.find_account(&request, conditions),
+                controller.accounts.find_account(&request, conditions),
                 expected.map(|number| Some(AccountId([number; 32])))
             );
             controller.issue_waiting_pass(&request, conditions)
         });
         if let Ok(pass) = pass {
-            request.join.waiting_pass = pass.map(Box::new);
+            request.join.waiting_pass = pass.map(|(_, pass)| Box::new(pass));
         }
     }
     for (number, has_ended, unix_time_s, expected) in [
@@ -203,7 +205,7 @@ fn waiting_pass_excuses_only_the_expiry_of_a_ticket_of_its_account() {
             has_ended,
         };
         let result = run_in_group(Service::Everyone, |conditions, _| {
-            controller.find_account(
+            controller.accounts.find_account(
                 &request,
                 JoinConditions {
                     match_state,

@@ -338,6 +338,14 @@ impl Exchange {
         target.is_none_or(|target| target == self.own_group)
     }
 
+    pub fn has_edges(&self) -> bool {
+        self.nodes.values().any(|node| !node.is_core)
+    }
+
+    pub fn is_core_group(&self, group: GroupId) -> bool {
+        (self.nodes.values()).any(|node| node.is_core && node.group == group)
+    }
+
     pub fn is_core_node(&self, node_index: usize) -> bool {
         (self.nodes.get(&node_index)).is_some_and(|node| node.is_core)
     }

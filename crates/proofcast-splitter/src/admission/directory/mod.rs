@@ -262,6 +262,23 @@ impl Directory {
         Some(record.addresses.clone())
     }
 
+    /// Returns the addresses of a live core group that `seed` selects, without one of `failed_addresses` if possible.
+    pub fn select_core_group(
+        &self,
+        now: Time,
+        seed: u64,
+        failed_addresses: &[SocketAddr],
+    ) -> Option<Vec<SocketAddr>> {
+        let entries = (self.groups.iter())
+            .filter(|(group, entry)| entry.is_live(now) && self.exchange.is_core_group(**group));
+        let records = entries.map(|(_, entry)| &entry.record);
+        let record = records.max_by_key(|record| {
+            let rank = compute_group_rank(&self.placement_secret, seed, &record.status.name);
+            (!record.has_any_address(failed_addresses), rank)
+        })?;
+        Some(record.addresses.clone())
+    }
+
     /// A group without a stream takes viewers only while no group has one, as before a kickoff.
     /// A drained group takes them only while it alone has the stream.
     pub fn list_redirect_targets(&self, now: Time) -> impl Iterator<Item = &GroupRecord> {
