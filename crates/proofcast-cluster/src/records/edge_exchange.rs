@@ -14,6 +14,10 @@ const LOG_PAGE_SIZE: usize = 4_096;
 /// The unacknowledged log entries on one link. They delay its blocks by 10 ms at 1 Gb/s.
 const LOG_WINDOW: usize = 4 * LOG_PAGE_SIZE;
 
+/// A snapshot has this many messages for the unconfirmed bans that another node answers for. With all of
+/// them, a backlog would slow the links and so cause further snapshots.
+const SNAPSHOT_COPY_COUNT: usize = 32;
+
 impl RecordSet {
     pub(super) fn handle_edge_message(&mut self, now: Time, sender: Sender, body: RecordBody) {
         let node_index = sender.node_index;
@@ -40,14 +44,21 @@ impl RecordSet {
     pub(super) fn start_edge_snapshot(&mut self, node_index: usize) -> Vec<RecordBody> {
         let read_count = self.count_read_entries(node_index);
         (self.links.entry(node_index)).and_modify(|link| link.sent_log_count = read_count);
-        (self.pending.list_bans())
-            .filter(|pending| !pending.is_confirmed)
-            .flat_map(|pending| {
-                let later_bans = pending.later_keys.iter().map(|key| Ban::from(*key));
-                std::iter::once(pending.ban.clone()).chain(later_bans)
-            })
-            .map(RecordBody::PendingBan)
-            .collect()
+        let bans = (self.pending.list_bans()).filter(|pending| !pending.is_confirmed);
+        let mut bans = bans.flat_map(|pending| {
+            let later_bans = pending.later_keys.iter().map(|key| Ban::from(*key));
+            std::iter::once(pending.ban.clone()).chain(later_bans)
+        });
+        let mut bodies = Vec::from_iter(
+            bans.by_ref()
+                .take(SNAPSHOT_COPY_COUNT)
+                .map(RecordBody::PendingBan),
+        );
+        let keys = Vec::from_iter(bans.map(|ban| ban.key));
+        bodies.extend(
+            (keys.chunks(LOG_PAGE_SIZE)).map(|keys| RecordBody::PendingKeys(keys.to_vec())),
+        );
+        bodies
     }
 
     /// Sends the deferred bans that are still unconfirmed: from a core node their keys, and from an edge their proofs.
@@ -208,9 +219,14 @@ impl RecordSet {
 
     /// The bans that came from a core node are included, because it may have lost its disk since.
     pub(super) fn list_submissions(&self) -> Vec<RecordBody> {
-        (self.pending.list_bans())
-            .map(|pending| self.create_submission(&pending.ban))
-            .collect()
+        let (bans, keys): (Vec<_>, Vec<_>) = (self.pending.list_bans().map(|pending| &pending.ban))
+            .partition(|ban| {
+                !ban.proof.is_empty() || self.evidence.get_evidence(&ban.key.peer_id).is_some()
+            });
+        let bans = bans
+            .into_iter()
+            .chain(keys.into_iter().take(SNAPSHOT_COPY_COUNT));
+        bans.map(|ban| self.create_submission(ban)).collect()
     }
 
     fn send_submission(&mut self, peer_id: PeerId) {

@@ -200,6 +200,31 @@ fn teams_of_a_lost_site_with_many_groups_move_whole() {
 }
 
 #[test]
+fn edge_among_many_groups_learns_a_change_at_once_although_it_gets_few_records() {
+    let names = Vec::from_iter((0..24).map(|number| &*format!("west{number:02}").leak()));
+    let mut network = start_site(&names, 40, 4);
+    network.run_for(5_000);
+    let list_groups = |network: &Network| network.splitters[2].get_status(network.now).other_groups;
+    assert_eq!(list_groups(&network).len(), 24);
+    network.splitters[3].handle_command(network.now, Command::SetDraining(true));
+    network.stopped_indices.insert(4);
+    network.run_for(300);
+    assert!(list_groups(&network).iter().any(|group| group.is_draining));
+    network.run_for(4_000);
+    assert_eq!(list_groups(&network).len(), 23);
+
+    // A record that changes during a cut arrives at its end.
+    [0, 1]
+        .into_iter()
+        .for_each(|core_index| network.cut_link(2, core_index));
+    network.splitters[3].handle_command(network.now, Command::SetDraining(false));
+    network.run_for(300);
+    network.cut_links.clear();
+    network.run_for(300);
+    assert!(list_groups(&network).iter().all(|group| !group.is_draining));
+}
+
+#[test]
 fn overflow_of_a_full_region_forms_its_own_team_in_another_region() {
     let mut network = start_site(&["east1", "east2", "west1"], 10, 2);
     network.splitters[3].handle_command(network.now, Command::SetDraining(true));

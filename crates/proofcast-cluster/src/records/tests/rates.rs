@@ -51,4 +51,11 @@ fn bans_that_cannot_be_confirmed_bind_every_edge_and_stop_no_admission() {
     assert!(!report_bans(&mut site));
     assert_eq!(site.count_bans(), [BAN_COUNT; 6]);
     assert!(site.sets.iter().all(|set| !set.is_stale(site.now)));
+
+    site.restart_node(BYSTANDER, false);
+    site.sent_sizes.clear();
+    site.run_for(300);
+    assert_eq!(site.count_bans()[BYSTANDER], BAN_COUNT);
+    assert!(!site.sets[BYSTANDER].is_stale(site.now));
+    assert!(site.sum_sent_sizes(0, BYSTANDER) < BAN_COUNT * create_ban(0, None).proof.len() / 2);
 }
