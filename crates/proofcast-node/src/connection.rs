@@ -20,6 +20,10 @@ pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds what one connection can put ahead of the others in the state machine's queue.
 const MAX_UNHANDLED_MESSAGE_COUNT: usize = 16;
 
+/// A connection for large messages may have more of the small ones unhandled. Otherwise a busy state machine
+/// would take only 16 a turn from another node, whose heartbeats would fall behind its bans.
+const MAX_SMALL_MESSAGE_COST: usize = 8 * 1024;
+
 /// Messages are coalesced up to the size of one TLS record.
 const WRITE_SIZE: usize = 16 * 1024;
 
@@ -151,7 +155,9 @@ async fn read_messages(
     let budget = Arc::new(Semaphore::new(max_size));
     loop {
         let bytes = read_frame(&mut reader, max_size).await?;
-        let cost = bytes.len().max(max_size / MAX_UNHANDLED_MESSAGE_COUNT);
+        let cost = bytes
+            .len()
+            .max(MAX_SMALL_MESSAGE_COST.min(max_size / MAX_UNHANDLED_MESSAGE_COUNT));
         let permit = budget.clone().acquire_many_owned(cost as u32).await;
         handle_message(InboundMessage {
             bytes,

@@ -105,9 +105,13 @@ impl RecordSet {
     /// Ends the pending ban that `key` covers. The store has `key`, or the core has confirmed it to an edge.
     pub(super) fn settle_ban(&mut self, key: BanKey) {
         let peer_id = key.peer_id;
-        if (self.pending.get_ban(&peer_id)).is_some_and(|pending| pending.is_covered_by(key)) {
+        if let Some(pending) =
+            (self.pending.get_ban(&peer_id)).filter(|pending| pending.is_covered_by(key))
+        {
+            // The other core nodes have been told of the own spool, usually in a batch.
+            let is_announced = (pending.spool_indices).contains(&self.config.table.own_index());
             self.confirm_ban(peer_id);
-            if self.is_core() {
+            if self.is_core() && !is_announced {
                 self.send_to_all(&RecordBody::Spooled(vec![peer_id]), |link| link.is_core);
             }
             self.remove_pending_ban(peer_id);

@@ -490,6 +490,10 @@ impl SplitterDriver {
         while let Ok(update) = self.server_updates.try_recv() {
             self.handle_update(update);
         }
+        // A ban's confirmation waits for the spool's.
+        if let Ok(events) = self.store.updates.try_recv() {
+            self.handle_store_events(events);
+        }
         let deadline = self.clock.now() + VIEWER_UPDATE_BUDGET;
         while self.clock.now() < deadline
             && let Some(update) = self.viewer_updates.poll_update()

@@ -38,7 +38,8 @@ fn start_team() -> Network {
 
 fn set_wall_clock(network: &mut Network, unix_s: u64) {
     for splitter in &mut network.splitters {
-        let unix_ms = unix_s * 1_000;
+        let (seconds, unix_ms) = (unix_s, unix_s * 1_000);
+        splitter.handle_command(network.now, Command::SetUnixTime { seconds });
         splitter.handle_command(network.now, Command::SetWallClock { unix_ms });
     }
 }
