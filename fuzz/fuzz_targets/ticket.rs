@@ -28,6 +28,7 @@ static VERIFIER: LazyLock<TicketVerifier> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let ticket = String::from_utf8_lossy(bytes);
     let ticket_use = TicketUse {
+        requires_binding: false,
         peer_id: proofcast_proto::PublicKey([0; 32]),
         allows_expired: true,
     };
