@@ -16,9 +16,10 @@ function simulatePlayback(durationSeconds, getLatenessSeconds, sourceRate = 1) {
     if (getArrivalTime(blockIndex) <= now) controller.recordArrival(now, ++blockIndex * BLOCK_SECONDS, false);
     rate = controller.selectRate(now, position, rate);
     if (rate === null) [position, rate] = [controller.getTargetTime(now), 1];
-    const isStalled = blockIndex * BLOCK_SECONDS - position < READ_AHEAD_SECONDS;
+    const hasUnderflow = blockIndex * BLOCK_SECONDS - position < READ_AHEAD_SECONDS;
+    const isStalled = hasUnderflow || rate === 0;
     if (!isStalled) position += rate * STEP_SECONDS;
-    steps.push({ now, delaySeconds: now * sourceRate + 2 - position, isStalled });
+    steps.push({ now, delaySeconds: now * sourceRate + 2 - position, isStalled, hasUnderflow });
   }
   return steps;
 }
@@ -37,6 +38,13 @@ test("a path with late blocks gets a buffer that covers them", () => {
 
 test("the delay falls again after the path has recovered", () => {
   assertSteady(simulatePlayback(120, (time) => (time < 20 && time % 3 < BLOCK_SECONDS ? 1.5 : 0)), 60, 0.45);
+});
+
+test("a late block holds the playhead before the decoder underflows, and no longer than it is late", () => {
+  const steps = simulatePlayback(20, (time) => (time > 10 && time < 10 + BLOCK_SECONDS ? 0.3 : 0)).filter(({ now }) => now > 5);
+  assert.equal(steps.find(({ hasUnderflow }) => hasUnderflow), undefined);
+  const stallSeconds = steps.filter(({ isStalled }) => isStalled).length * STEP_SECONDS;
+  assert.ok(stallSeconds > 0 && stallSeconds < 0.2, `playback stalls for ${stallSeconds} s`);
 });
 
 test("a single long stall adds little delay", () => {

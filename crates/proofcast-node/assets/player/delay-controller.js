@@ -19,6 +19,9 @@ const JITTER_HALF_LIFE_SECONDS = 10;
 const MAX_EXCESS_SECONDS = 0.8;
 // Each playback rate, with the excess delay above which it applies.
 const RATES = [[0.15, 1.1], [0.05, 1.03], [-0.05, 1], [-Infinity, 0.95]];
+// The rates that prevent an underflow, each with the buffer below which it applies. Chromium's audio underflows at about 0.09 s, and then
+// demands twice the buffer of the last time before it resumes. That turned a shortage of 0.1 s into a freeze of up to 1.2 s.
+const SHORTAGE_RATES = [[0.12, 0], [0.17, 0.5]];
 
 export class DelayController {
   /** The time and the lag of recent arrivals, with ascending lags. */
@@ -55,9 +58,17 @@ export class DelayController {
   selectRate(now, currentTime, currentRate) {
     const excess = this.getTargetTime(now) - currentTime;
     if (excess > MAX_EXCESS_SECONDS) return null;
+    const shortage = SHORTAGE_RATES.find(([maxBuffer]) => this.#endTime - currentTime < maxBuffer);
+    if (shortage) return shortage[1];
     // A correction lasts until the target is reached, so that the rate does not oscillate at a threshold.
     const [, rate] = RATES.find(([minExcess]) => excess > minExcess);
-    return rate === 1 && Math.sign(excess) === Math.sign(currentRate - 1) ? currentRate : rate;
+    return rate === 1 && currentRate >= RATES.at(-1)[1] && Math.sign(excess) === Math.sign(currentRate - 1) ? currentRate : rate;
+  }
+
+  /** Returns in how many seconds the buffer needs a lower rate, unless media arrives. */
+  getShortageDelay(currentTime, currentRate) {
+    const distances = SHORTAGE_RATES.map(([maxBuffer]) => this.#endTime - currentTime - maxBuffer);
+    return Math.min(...distances.filter((distance) => distance >= 0)) / currentRate;
   }
 
   #getJitterSeconds(now) {

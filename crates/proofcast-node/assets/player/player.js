@@ -1,9 +1,8 @@
 // Plays a live stream in a video element through Media Source Extensions, and reports its condition.
 
-import { Session } from "./session.js";
+import { CHECK_INTERVAL_MS, Session } from "./session.js";
 import { MediaSourceClass } from "./tracks.js";
 
-const CHECK_INTERVAL_MS = 100;
 const UPDATE_INTERVAL_MS = 250;
 // The least time from the start of a session that fails to the next one.
 const RESTART_INTERVAL_MS = 1000;

@@ -6,6 +6,7 @@ import { RecoveryPointRewriter, isIdrFrame } from "./recovery.js";
 import { TrackBuffer } from "./track-buffer.js";
 import { MediaSourceClass, TrackList } from "./tracks.js";
 
+export const CHECK_INTERVAL_MS = 100;
 // A longer time between two arrivals is an outage, which does not count toward a timeout.
 const MAX_ARRIVAL_INTERVAL_MS = 1000;
 // A decoder holds back frames, so playback can stop this long before the end of a buffered range.
@@ -69,6 +70,7 @@ export class Session {
   #arrivalTimeMs = Infinity;
   #unplayedDurationMs = 0;
   #skippedHoleEnd = null;
+  #shortageTimer;
 
   /**
    * `options` has `openStream(signal)`, `audioPreference`, `hasFailed(track)`, `onCue(cue)`, `onStart()`, which is called once the
@@ -125,7 +127,7 @@ export class Session {
     return bufferedSeconds + (this.isSuspended ? (Date.now() - this.#suspensionTimeMs) / 1000 : 0);
   }
 
-  /** Keeps the playhead near the live edge, and checks for failures. Call it several times a second. */
+  /** Keeps the playhead near the live edge, and checks for failures. Call it every `CHECK_INTERVAL_MS`. */
   controlPlayback() {
     const video = this.#video;
     if (this.#mediaSource && video.error) this.failure = "decoder";
@@ -142,7 +144,7 @@ export class Session {
     } else if (!video.paused && !this.#skipBufferHole()) {
       const rate = this.#hasStreamEnded ? 1 : this.#controller.selectRate(getNowSeconds(), video.currentTime, video.playbackRate);
       if (rate === null) this.seekToLiveEdge();
-      else if (!IS_WEBKIT && rate !== video.playbackRate) video.playbackRate = rate;
+      else if (!IS_WEBKIT) this.#applyRate(rate);
     }
   }
 
@@ -160,9 +162,21 @@ export class Session {
 
   /** Leaves the element as it is. */
   destroy() {
+    clearTimeout(this.#shortageTimer);
     this.#abortController.abort();
     for (const buffer of this.#buffers ?? []) buffer.detachSource();
     if (this.#mediaSource) this.#mediaSource.onsourceopen = null;
+  }
+
+  /** Also schedules a check for when the buffer runs short, if that precedes the next regular one. */
+  #applyRate(rate) {
+    const video = this.#video;
+    if (rate !== video.playbackRate) video.playbackRate = rate;
+    const delayMs = 1000 * this.#controller.getShortageDelay(video.currentTime, rate);
+    clearTimeout(this.#shortageTimer);
+    if (delayMs < CHECK_INTERVAL_MS && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) {
+      this.#shortageTimer = setTimeout(() => this.controlPlayback(), Math.ceil(delayMs) + 1);
+    }
   }
 
   async #readStream() {
