@@ -9,6 +9,7 @@ import { GatewaySocket } from "./gateway-socket.js";
 import type { Output, WorkerMessage } from "./messages.js";
 
 const FETCH_TIMEOUT_MS = 5000;
+const TIMER_RESOLUTION_MS = 1;
 // Eight datagrams of the largest size.
 const MAX_MESSAGE_SIZE = 12_000;
 
@@ -21,6 +22,7 @@ export class ViewerHost {
   #channels = new Map<number, Channel | null>();
   #output: Output | null = null;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #deadlineMs = Infinity;
 
   constructor(options: ViewerOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
     const seed = crypto.getRandomValues(new Uint8Array(64));
@@ -102,15 +104,27 @@ export class ViewerHost {
   }
 
   #advanceProtocol(): void {
-    clearTimeout(this.#timer);
     const delayMs = this.client.advanceProtocol();
     if (delayMs === undefined) {
+      clearTimeout(this.#timer);
       this.#gateway.close();
       for (const channelId of this.#channels.keys()) this.closeChannel(channelId);
     } else {
-      this.#timer = setTimeout(() => this.#advanceProtocol(), Math.ceil(delayMs));
+      this.#armTimer(Math.ceil(delayMs));
       this.#gateway.maintainSocket();
     }
+  }
+
+  /** Keeps a timer that fires in time, because most messages leave the deadline as it is. */
+  #armTimer(delayMs: number): void {
+    const deadlineMs = performance.now() + delayMs;
+    if (Math.abs(deadlineMs - this.#deadlineMs) < TIMER_RESOLUTION_MS) return;
+    clearTimeout(this.#timer);
+    this.#deadlineMs = deadlineMs;
+    this.#timer = setTimeout(() => {
+      this.#deadlineMs = Infinity;
+      this.#advanceProtocol();
+    }, delayMs);
   }
 }
 
