@@ -3,10 +3,10 @@
 //! Seconds are those in which the media reached the splitter, on the viewer's clock. A wait for a
 //! repair that meets the play deadline therefore costs nothing, and one lost chunk costs one second.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::wire::{MediaPath, PlaybackLabel, PlaybackReport};
 use proofcast_proto::{Time, millis};
 
@@ -32,9 +32,9 @@ pub(crate) struct PlaybackMeter {
     /// The label of the next second to be counted.
     label: Option<PlaybackLabel>,
     /// The later labels, by the index of their first second.
-    next_labels: BTreeMap<u64, PlaybackLabel>,
+    next_labels: LiteMap<u64, PlaybackLabel>,
     /// The part of `totals` that no report has covered. No entry is empty.
-    unreported: BTreeMap<Option<PlaybackLabel>, SecondCounts>,
+    unreported: LiteMap<Option<PlaybackLabel>, SecondCounts>,
     reported_sources: Sources,
     /// It is repeated unchanged until a splitter acknowledges it.
     pending_report: Option<PlaybackReport>,
@@ -76,8 +76,8 @@ impl PlaybackMeter {
             played_at: None,
             has_gap: false,
             label: None,
-            next_labels: BTreeMap::new(),
-            unreported: BTreeMap::new(),
+            next_labels: LiteMap::new(),
+            unreported: LiteMap::new(),
             reported_sources: Sources::default(),
             pending_report: None,
             next_sequence: 0,
@@ -245,11 +245,16 @@ impl PlaybackMeter {
         let end_index = self.totals.get_sum() + count;
         while self.totals.get_sum() < end_index {
             let index = self.totals.get_sum();
-            let later_labels = self.next_labels.split_off(&(index + 1));
-            let due_labels = std::mem::replace(&mut self.next_labels, later_labels);
-            self.label = due_labels.into_values().next_back().or(self.label);
-            let change_index = self.next_labels.keys().next().unwrap_or(&end_index);
-            let count = end_index.min(*change_index) - index;
+            while let Some((&first_index, _)) = self.next_labels.first()
+                && first_index <= index
+            {
+                self.label = self.next_labels.remove(&first_index);
+            }
+            let change_index = self
+                .next_labels
+                .first()
+                .map_or(end_index, |(index, _)| *index);
+            let count = end_index.min(change_index) - index;
             self.totals.add_seconds(count, is_errored);
             (self.unreported.entry(self.label).or_default()).add_seconds(count, is_errored);
         }

@@ -1,6 +1,5 @@
 //! The viewer's end of its WebSocket: the connections on it, and the messages that wait to be sent.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ pub struct GatewayLink {
     /// With the splitter's key, once the gateway has named it.
     connections: LiteMap<ConnectionId, Option<PublicKey>>,
     /// Outlives the WebSocket.
-    revoked_keys: BTreeSet<PublicKey>,
+    revoked_keys: LiteMap<PublicKey, ()>,
     outbox: Vec<BrowserMessage>,
 }
 
@@ -61,13 +60,13 @@ impl GatewayLink {
     }
 
     pub fn revoke_key(&mut self, key: PublicKey) {
-        self.revoked_keys.insert(key);
+        self.revoked_keys.insert(key, ());
     }
 
     /// Closes and returns one connection to the holder of a revoked key, if there is any.
     pub fn close_revoked_connection(&mut self) -> Option<ConnectionId> {
         let (&id, _) = (self.connections.iter())
-            .find(|(_, key)| key.is_some_and(|key| self.revoked_keys.contains(&key)))?;
+            .find(|(_, key)| key.is_some_and(|key| self.revoked_keys.contains_key(&key)))?;
         self.close_connection(id);
         Some(id)
     }
