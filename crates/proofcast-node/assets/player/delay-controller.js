@@ -57,7 +57,9 @@ export class DelayController {
   /** Returns the playback rate that approaches the target, or `null` if the playhead should seek there. */
   selectRate(now, currentTime, currentRate) {
     const excess = this.getTargetTime(now) - currentTime;
-    if (excess > MAX_EXCESS_SECONDS) return null;
+    // While late media is still arriving, a seek would stop short of the live edge.
+    const hasCaughtUp = this.getTargetTime(now) < this.#endTime - MARGIN_SECONDS;
+    if (excess > MAX_EXCESS_SECONDS && hasCaughtUp) return null;
     const shortage = SHORTAGE_RATES.find(([maxBuffer]) => this.#endTime - currentTime < maxBuffer);
     if (shortage) return shortage[1];
     // A correction lasts until the target is reached, so that the rate does not oscillate at a threshold.
