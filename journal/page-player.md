@@ -114,3 +114,56 @@ Offload rose by 11 points, and upload by 13%. The ranges of cores per tab overla
 which is far from the target of 0.25 cores and no more than theirs.
 
 For reference, one run of version 0.2.0 with 32 honest and 8 hostile tabs for 60 s had 0.43 cores per tab (0.24), a delay of 1.5 s at p50 and 2.2 s at p95, and 90.9% offload (93.2%).
+
+## Freezes came from underflows
+
+The figures in the next four sections are single runs on 32 cores with a load average of 70 to 160, with development builds of the servers.
+
+Ten tabs that played from the cache at 40 ms and 0.5% loss logged each append and event. A block was at most 0.17 s later than the buffer allowed, but the picture stood for 0.3 to 1.2 s. Chromium reported `waiting` with
+0.09 s left, and resumed only with about 0.45 s buffered, the next time 0.75 s, and then not before the player's seek. The earlier guess, two timed-out requests in a row, was wrong for these.
+
+| Player | Freezes over 200 ms | Longest | Encoder to screen, p50; p95 |
+|---|---|---|---|
+| Lets the element underflow | 19 in 70 s | 1,200 ms | 663; 935 ms |
+| Half speed below 0.17 s of buffer, and a rate of 0 below 0.12 s. **Chosen.** | 2 in 50 s | 233 ms | 667; 850 ms |
+| The same, relaying | 0 in 50 s | | 628; 715 ms |
+
+The cost is that the element fires no `waiting` event for a shortage; the event `playback` reports one that lasts 1 s. The change also exposed a seek in the middle of a backlog, which left up to 0.8 s to be played off. A seek now waits for the backlog.
+
+## Where a tab's CPU goes
+
+Twelve tabs of each system, at 3 Mb/s without attackers, by `/proc/PID/task/*/schedstat`:
+
+| Threads | Proofcast | p2p-media-loader |
+|---|---|---|
+| Decoding and compositing | 0.095 | 0.094 |
+| WebRTC, and the IPC and network threads | 0.096 | 0.058 |
+| The page | 0.018 | 0.021 |
+| Our worker | 0.047 | |
+| Total, with the rest | 0.265 | 0.176 |
+| UDP packets received, a second | 734 | 684 |
+
+Both move about as many packets, and Chromium passes each through two processes. Theirs arrive in bursts of a segment. Ours are 100 messages a second of 4.3 kB, against a least of 66 with 11 neighbors and 6 blocks a second.
+A tick of 40 ms instead of 20 merged none (114 messages), raised the delay's p95 from 0.70 to 1.23 s with a fixed playback rate, and gave 0.246, which is within the noise: the unchanged package gave 0.230 in another run.
+The worker's profile is flat: Ed25519 21%, `send` 12%, SHA-256 7%, timers 7%, `postMessage` 5%. Only the timer was changed, which is worth about 0.001 cores.
+So parity with that peer needs fewer suppliers for each block or a longer delay, and both cost error-free seconds under attack. Neither was built.
+
+## The first picture at 80 ms
+
+| Phase | Ends at, ms | Bound by |
+|---|---|---|
+| The script | 105 | One round trip |
+| The wasm, and the viewer's start | 500 | TCP's slow start for 360 kB |
+| The live document | 595 | One round trip, and a tick |
+| Two blocks: the keyframe and the first audio | 960 | Slow start on the cache's connections |
+| The picture | 1,035 | The decoders |
+
+HTTP/2 at the cache changed nothing (1,028 to 1,048 ms), and a preload of the wasm with it gave 989 to 1,005 ms. A response now wakes the viewer at once, instead of at its next tick.
+The remaining gain is to fetch the first blocks while the wasm loads, about 0.4 s. The page would need the stream's hash and the live document's format without the wasm.
+
+`wasm-opt` with `--reorder-functions-by-name` saves 5 kB of the download, and 10 kB with the panic functions replaced by traps. It is not used, because it adds 110 MB of tools.
+
+## WebKitGTK's stall
+
+One of 58 traced starts stalled. Its audio began 0.36 s after its video, so the first seek had to precede the first frame, and it never ended. With that situation forced, 2 of 32 seeks were still pending after 1 s, and both tabs played on in
+the same session after a second seek. The player now repeats such a seek. Whether those two would have hung for good is unknown.

@@ -30,6 +30,8 @@ const MAX_QUEUED_SECONDS = 30;
 // WebKitGTK flushes its decoder at each change of the rate, and may then repeat a frame. So there, stalls and seeks alone adapt the buffer.
 // It can also hang in a seek before its first frame.
 const IS_WEBKIT = globalThis.navigator?.vendor?.startsWith("Apple");
+// Another seek ends such a hang. One that succeeds takes a few tens of milliseconds.
+const WEBKIT_SEEK_TIMEOUT_MS = 1000;
 // More than a decoder holds back before its first frame.
 const PREROLL_SECONDS = 0.5;
 
@@ -71,6 +73,7 @@ export class Session {
   #unplayedDurationMs = 0;
   #skippedHoleEnd = null;
   #shortageTimer;
+  #seekTimeMs = null;
 
   /**
    * `options` has `openStream(signal)`, `audioPreference`, `hasFailed(track)`, `onCue(cue)`, `onStart()`, which is called once the
@@ -133,8 +136,8 @@ export class Session {
     if (this.#mediaSource && video.error) this.failure = "decoder";
     if (this.failure || !this.#mediaSource) return;
     if (this.#hasStreamEnded && this.#mediaSource.readyState === "open" && this.#buffers.every(({ isIdle }) => isIdle)) this.#mediaSource.endOfStream();
-    const { buffered } = video;
-    if (buffered.length === 0 || video.seeking) return;
+    if (IS_WEBKIT) this.#repeatStalledSeek();
+    if (video.buffered.length === 0 || video.seeking) return;
     if (!this.#hasStarted) {
       const startTime = this.#findBufferedTime(Math.max(this.#minTime, Math.min(this.#getLiveTime(), this.#maxSeekTime - MAX_HOLE_DISTANCE_SECONDS)));
       if (startTime === undefined || (IS_WEBKIT && !this.#hasPrerolled(startTime))) return;
@@ -166,6 +169,13 @@ export class Session {
     this.#abortController.abort();
     for (const buffer of this.#buffers ?? []) buffer.detachSource();
     if (this.#mediaSource) this.#mediaSource.onsourceopen = null;
+  }
+
+  #repeatStalledSeek() {
+    this.#seekTimeMs = this.#video.seeking ? (this.#seekTimeMs ?? performance.now()) : null;
+    if (this.#seekTimeMs === null || performance.now() - this.#seekTimeMs < WEBKIT_SEEK_TIMEOUT_MS) return;
+    this.#seekTimeMs = null;
+    this.#seekForward(this.#findBufferedTime(this.#video.currentTime + MAX_PICTURE_LEAD_SECONDS));
   }
 
   /** Also schedules a check for when the buffer runs short, if that precedes the next regular one. */
