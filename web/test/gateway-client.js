@@ -8,6 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 const PROTOCOL_VERSION = 4;
 const REPLY_TIMEOUT_MS = 10_000;
 const JOIN_TAG = 10;
+// A zero byte is the empty value of each later field of a join, and the splitter ignores further bytes.
+const MAX_JOIN_FIELD_COUNT = 32;
 const [CONNECT, IDENTIFY, CONTROL, DISCONNECT] = [1, 2, 3, 4];
 
 function encodeVarint(value) {
@@ -77,7 +79,7 @@ export class GatewayClient {
     if (claimedAddress) sendControl([...encodeAddress(claimedAddress), ...proof]);
     else sendMessage(IDENTIFY, proof);
     // ViewerMessage::Join with only the version and max_peer_count.
-    sendControl([0, PROTOCOL_VERSION, 0, 0, 0, 0, 1, 16, 0, 0, 0, 0, 0, 0, 0]);
+    sendControl([0, PROTOCOL_VERSION, 0, 0, 0, 0, 1, 16, ...Array(MAX_JOIN_FIELD_COUNT).fill(0)]);
     for (;;) {
       const { kind, bytes } = await this.#receiveMessage(id);
       const result = kind === "closed" ? "closed" : ["refusal", "welcome"][bytes[0]];
