@@ -68,7 +68,8 @@ pub fn create_site_loss_scenario(seed: u64) -> Scenario {
     scenario
 }
 
-/// Doubles the audience, and gives each region half of it. The attackers are in the first.
+/// Doubles the audience, and gives each region half of it. The attackers are in the second, whose one team
+/// is too large to be fed directly, so that they get turns.
 fn add_regions(scenario: &mut Scenario, mut draw_delay_ms: impl FnMut() -> f64) {
     scenario.regions = Vec::from_iter(REGION_NAMES.map(|name| Region {
         name: name.to_owned(),
@@ -80,7 +81,7 @@ fn add_regions(scenario: &mut Scenario, mut draw_delay_ms: impl FnMut() -> f64) 
     for (index, region) in REGION_NAMES.into_iter().enumerate() {
         for mut class in classes.clone() {
             (class.region, class.share) = (Some(region.to_owned()), class.share / 2.0);
-            if index > 0 {
+            if index == 0 {
                 class.name = format!("{region}_{}", class.name);
             }
             scenario.link_classes.push(class);
