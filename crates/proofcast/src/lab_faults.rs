@@ -74,7 +74,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ScheduleKind::OverloadControl => create_overload_control_scenario,
     };
     if let Some(seed) = arguments.print_scenario {
-        print!("{}", create_scenario(seed.into()).to_toml()?);
+        anstream::print!("{}", create_scenario(seed.into()).to_toml()?);
         return Ok(());
     }
     if let Some(seed) = arguments.replay {

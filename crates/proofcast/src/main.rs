@@ -1,7 +1,7 @@
 //! Live video relay that proves forgers guilty and expels them.
 
-// Unlike the standard macros, these ignore a closed pipe, so a command completes and keeps its exit status.
-#[macro_use(print, println)]
+// Unlike the standard macro, this ignores a closed pipe, so a command completes and keeps its exit status.
+#[macro_use(println)]
 extern crate anstream;
 
 mod arguments;
