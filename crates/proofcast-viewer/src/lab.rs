@@ -6,7 +6,7 @@ use proofcast_proto::wire::Notice;
 use std::net::SocketAddr;
 
 use proofcast_proto::wire::{Message, Origin, RosterEntry};
-use proofcast_proto::{ConnectionId, DatagramOutcome, Slot, Time, VerifiedEpoch};
+use proofcast_proto::{ConnectionId, DatagramOutcome, Epoch, Slot, Time, VerifiedEpoch};
 
 use crate::api::ViewerConfig;
 pub use crate::messages::Recipient;
@@ -58,6 +58,9 @@ pub trait ViewerHooks {
 
     /// The current epoch.
     fn epoch(&self) -> Option<&VerifiedEpoch>;
+
+    /// Returns the epoch `number` if the viewer would relay its turns, also before it has started.
+    fn find_epoch(&self, number: Epoch) -> Option<&VerifiedEpoch>;
 
     /// The connection on which the viewer was last welcomed, while it is open.
     fn control_connection(&self) -> Option<ConnectionId>;
@@ -143,6 +146,10 @@ impl ViewerHooks for Viewer {
 
     fn epoch(&self) -> Option<&VerifiedEpoch> {
         self.session().epochs().current()
+    }
+
+    fn find_epoch(&self, number: Epoch) -> Option<&VerifiedEpoch> {
+        self.session().epochs().get_turn_epoch(number)
     }
 
     fn control_connection(&self) -> Option<ConnectionId> {

@@ -16,7 +16,7 @@ use super::holder_tracker::HolderTracker;
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// A running core node has dialed this one within this time.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(1_500);
+pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 pub struct CatchUp {
     /// The other core nodes of the config.

@@ -46,7 +46,7 @@ use self::accounts::EvidenceTable;
 pub use self::accounts::{EvidenceOrigin, TicketUse, TicketVerifier};
 use self::ban_pacer::BanPacer;
 pub use self::ban_set::BanSet;
-use self::catch_up::CatchUp;
+use self::catch_up::{CatchUp, SNAPSHOT_TIMEOUT};
 pub use self::command_log::{CommandEffect, CommandLog, DatedCommand};
 pub use self::config::RecordConfig;
 use self::holder_tracker::HolderTracker;
@@ -373,7 +373,9 @@ impl RecordSet {
             self.merge_records(own_key.map(DurableRecord::SealKey));
         }
         self.store_read_at = Some(read_at);
-        self.stale_since.take_if(|since| read_at >= *since);
+        // The store may lack a ban that another core node has enforced, and whose snapshot ends the wait sooner.
+        let delay = SNAPSHOT_TIMEOUT * u32::from(self.config.table.list_cores().len() > 1);
+        self.stale_since.take_if(|since| read_at >= *since + delay);
         let records = self.quarantine.release_records(&self.trust);
         self.merge_records(records);
         (self.catch_up).handle_loaded(now, &self.holders, self.trust.revocations());

@@ -169,10 +169,8 @@ fn sign_forgery(
             ..RelayStatement::new(genuine)
         },
     };
-    // A turn can arrive after the next epoch has begun.
-    let previous = (context.previous_epoch.as_ref().map(|(epoch, _)| epoch))
-        .filter(|epoch| epoch.number() == forged.number().epoch());
-    let epoch = previous.or(context.viewer.epoch())?;
+    // A turn can arrive before its epoch has started, or after the next has. A signature under another epoch is invalid.
+    let epoch = (context.viewer.find_epoch(forged.number().epoch())).or(context.viewer.epoch())?;
     let mut signature = statement.sign(epoch, &context.config.identity);
     if sender_auth == SenderAuth::Noncanonical {
         // `S + L` satisfies the verification equation, so only a range check rejects it.

@@ -223,22 +223,21 @@ fn schedules_with_a_second_fault_miss_no_chunk() {
     }
 }
 
-/// A regression since 0.2.0, not traced: the ban follows the detection by 10.5 s.
+/// The forger's turn belongs to an epoch that is announced, and has not started at the forger.
 #[test]
-#[should_panic(expected = "FAIL expulsion_latency_max_ms")]
 fn forger_is_expelled_within_5_s_while_servers_and_the_store_fail_in_turn() {
     let plan = Plan::new(create_scenario(700_110));
     let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
     assert_eq!(report.verdict, Verdict::Pass, "{report}");
 }
 
-/// A regression since 0.2.0, not traced: the worst of 1,000 schedules misses 1,006 chunks.
+/// journal/compound-server-faults.md describes what each of these seeds exposed.
 #[test]
-#[should_panic(expected = "FAIL failover_missed_chunk_count")]
 fn takeover_among_other_server_faults_misses_no_chunk() {
-    let plan = Plan::new(create_scenario(700_749));
-    let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
-    assert_eq!(report.verdict, Verdict::Pass, "{report}");
+    for seed in [700_749, 700_255, 700_335, 700_483, 820_133] {
+        let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
+        assert_eq!(report.verdict, Verdict::Pass, "{report}");
+    }
 }
 
 #[test]

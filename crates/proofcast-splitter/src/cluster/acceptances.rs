@@ -13,6 +13,9 @@ use crate::record::Joiner;
 /// A viewer that has lacked its splitter for this long is *stranded*. A burst of loss is shorter.
 const STRANDED_DURATION: Duration = millis(700);
 
+/// An acceptance in a ping outlasts the loss of the next.
+pub const ACCEPTANCE_LIFETIME: Duration = Acceptance::REPEAT_INTERVAL.saturating_mul(2);
+
 /// Exceeds the interval between two joins of a viewer that has just lost its splitter.
 const JOIN_LIFETIME: Duration = millis(6_000);
 
@@ -49,7 +52,7 @@ impl AcceptanceTable {
         let entry = Entry {
             lost_at: now - millis(acceptance.duration_ms.into()),
             renewed_at: now,
-            expires_at: now + Acceptance::REPEAT_INTERVAL * 2,
+            expires_at: now + ACCEPTANCE_LIFETIME,
         };
         self.members.insert(session, entry);
     }

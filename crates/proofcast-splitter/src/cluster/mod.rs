@@ -275,7 +275,10 @@ impl Cluster {
                 outbox.send_to_shard(ShardInput::SendOffers);
                 Role::Offering(standby, now)
             }
-            (Role::Offering(standby, _), Transition::Withdraw) => Role::Following(standby),
+            (Role::Offering(mut standby, _), Transition::Withdraw) => {
+                standby.following_since = now;
+                Role::Following(standby)
+            }
             (Role::Active(active), Transition::Yield(index)) => Role::Yielding(active, index),
             (Role::Yielding(active, _), Transition::Resume) => Role::Active(active),
             (role, Transition::Serve(scope)) => {
@@ -386,6 +389,8 @@ impl Cluster {
             leader,
             leader_index,
             heard_at: now,
+            following_since: now,
+            handover: Vec::new(),
             replica: Replica::default(),
         }))
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
+use super::acceptances::ACCEPTANCE_LIFETIME;
 use super::active::ActiveSplitter;
 use super::role::{Demand, LeaderState, Observation};
 use super::server_table::Successor;
@@ -101,7 +102,12 @@ impl Cluster {
             let others_count = (local.member_count).saturating_sub(counts.stranded_member_count);
             let is_outnumbered = (self.get_leader_state(now))
                 .is_some_and(|state| stranded_count > state.audience_count.min(others_count));
-            return match is_outnumbered || (has_quorum && !self.is_in_contact(now)) {
+            // Until then the acceptances concern the leader's predecessor, or a silence that has ended.
+            let has_settled = (self.role.as_standby()).is_some_and(|standby| {
+                matches!(self.role, Role::Following(_))
+                    && now - standby.following_since >= SETTLING_DURATION + ACCEPTANCE_LIFETIME
+            });
+            return match is_outnumbered || (has_quorum && has_settled && !self.is_in_contact(now)) {
                 true => Demand::Quorum,
                 false => Demand::None,
             };

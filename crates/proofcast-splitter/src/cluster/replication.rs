@@ -6,7 +6,11 @@ use super::Cluster;
 use crate::group_addresses::GroupAddresses;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
-use crate::server_message::{TeamUpdate, Update};
+use crate::record::MemberRecord;
+use crate::server_message::{ServerMessage, TeamUpdate, Update};
+
+/// This many records fit [`crate::MAX_SERVER_MESSAGE_SIZE`] several times.
+const RECORDS_PER_MESSAGE: usize = 1_000;
 
 impl Cluster {
     /// Sends the standbys `updates`, and a snapshot to each that needs one. Returns the latter.
@@ -38,6 +42,31 @@ impl Cluster {
         indices
     }
 
+    /// Sends the leader of this new standby the members that it served as `generation`.
+    pub fn hand_over_members(
+        &mut self,
+        generation: Generation,
+        records: &[MemberRecord],
+        outbox: &mut Outbox,
+    ) {
+        if let Some(standby) = self.role.as_standby_mut() {
+            standby.handover = (records.chunks(RECORDS_PER_MESSAGE))
+                .map(|records| ServerMessage::Members(generation, records.to_vec()))
+                .collect();
+            let leader_index = standby.leader_index;
+            self.send_handover(leader_index, outbox);
+        }
+    }
+
+    /// Call it when a link to `server_index` opens. A link that has just healed can lose messages once more.
+    pub fn send_handover(&self, server_index: usize, outbox: &mut Outbox) {
+        let standby =
+            (self.role.as_standby()).filter(|standby| standby.leader_index == server_index);
+        for message in standby.into_iter().flat_map(|standby| &standby.handover) {
+            outbox.send_to_servers([server_index], message);
+        }
+    }
+
     /// Returns whether `update` is the leader's, so that the members are to apply it.
     pub fn accept_update(
         &mut self,
@@ -48,6 +77,7 @@ impl Cluster {
         (self.role.as_standby_mut())
             .filter(|standby| standby.leader.generation == generation)
             .map(|standby| {
+                standby.handover = Vec::new();
                 (standby.replica).advance_sequence(sequence, matches!(update, Update::SnapshotEnd))
             })
             .is_some()

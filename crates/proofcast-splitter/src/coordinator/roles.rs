@@ -14,16 +14,12 @@ use crate::cluster::{Scope, Transition};
 use crate::event::SplitterEvent;
 use crate::message::{Activation, MemberInput, ShardInput};
 use crate::record::{Joiner, MemberRecord};
-use crate::server_message::ServerMessage;
 
 /// The roster states that a successor takes per millisecond, beside its media.
 const RESUMES_PER_MILLISECOND: usize = 25;
 /// The successor's first blocks leave within this time, and rosters would share the uplink with them.
 const MIN_RESUME_WINDOW_MS: usize = 1_000;
 const MAX_RESUME_WINDOW_MS: usize = 20_000;
-
-/// This many records fit [`crate::MAX_SERVER_MESSAGE_SIZE`] several times.
-const RECORDS_PER_MESSAGE: usize = 1_000;
 
 impl Coordinator {
     /// Returns whether viewers wait for this process's media, so that it needs a sealer.
@@ -104,13 +100,15 @@ impl Coordinator {
         let (leader, heard_at) = standby
             .map(|standby| (standby.leader.generation, standby.heard_at))
             .unzip();
-        if let (Transition::Follow(server_index), Some(generation)) = (transition, generation)
-            && self.cluster.role().successor_index() != Some(server_index)
-        {
-            self.send_members(server_index, generation);
-        }
+        let successor_index = self.cluster.role().successor_index();
         self.cluster
             .apply_transition(now, transition, &mut self.outbox);
+        if let (Transition::Follow(server_index), Some(generation)) = (transition, generation)
+            && successor_index != Some(server_index)
+        {
+            let records = Vec::from_iter(self.admission.list_served_members().cloned());
+            (self.cluster).hand_over_members(generation, &records, &mut self.outbox);
+        }
         if let Transition::Serve(scope) = transition {
             let resend_since =
                 (scope != Scope::Acceptors).then(|| heard_at.unwrap_or(now) - DELIVERY_TIME);
@@ -128,14 +126,6 @@ impl Coordinator {
             self.report_role();
         }
         self.send_heartbeat(now);
-    }
-
-    fn send_members(&mut self, server_index: usize, generation: Generation) {
-        let records = Vec::from_iter(self.admission.list_served_members().cloned());
-        for records in records.chunks(RECORDS_PER_MESSAGE) {
-            let message = ServerMessage::Members(generation, records.to_vec());
-            self.outbox.send_to_servers([server_index], &message);
-        }
     }
 
     /// Returns `None` unless this process is active. See [`Takeover::replaces`] and [`Activation::resend_since`].

@@ -20,6 +20,7 @@ impl Coordinator {
             ServerEvent::Added(entry) => self.config.other_nodes.push(entry),
             _ if server_index >= self.config.servers.len() => {}
             ServerEvent::Opened => {
+                self.cluster.send_handover(server_index, &mut self.outbox);
                 self.update_admission(now, AdmissionInput::ServerConnected(server_index))
             }
             ServerEvent::Resolved(addresses) => self.update_admission(
@@ -79,9 +80,12 @@ impl Coordinator {
             false
         } else {
             self.cluster.record_server_key(server_index, sender);
-            // Debts commute, so an overtaken one counts.
+            // Debts and members commute with the other messages, so overtaken ones count.
             self.messages.record_message(server_index, id)
-                || matches!(message, ServerMessage::Debts(_))
+                || matches!(
+                    message,
+                    ServerMessage::Debts(_) | ServerMessage::Members(..)
+                )
         };
         if is_accepted {
             self.handle_server_message(now, server_index, message);

@@ -82,6 +82,9 @@ impl Shard {
 
     pub(super) fn update_link(&mut self, now: Time) {
         let Transmitter { paths, egress, .. } = &mut self.transmitter;
+        if self.resumed_at == now {
+            paths.handle_pause();
+        }
         if let Some(sample) = paths.poll_sample(now) {
             let team_count = self.members.teams.team_count() as f64;
             let load = LinkLoad {

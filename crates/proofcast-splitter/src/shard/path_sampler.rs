@@ -173,6 +173,14 @@ impl PathSampler {
         self.paths.keys().copied().collect()
     }
 
+    /// Discards the round trips that include a pause of this process, which is no queue.
+    pub fn handle_pause(&mut self) {
+        for path in self.paths.values_mut() {
+            path.probes.clear();
+            (path.round_trips.iter_mut()).for_each(RoundTrips::discard_excess);
+        }
+    }
+
     pub fn remove_member(&mut self, id: SessionId) {
         self.paths.remove(&id);
     }

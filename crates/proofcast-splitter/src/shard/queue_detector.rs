@@ -66,6 +66,12 @@ pub struct RoundTrips {
     answered_at: Time,
 }
 
+impl RoundTrips {
+    pub fn discard_excess(&mut self) {
+        self.latest = self.shortest;
+    }
+}
+
 impl AnswerHistory {
     pub fn record_probe(&mut self) {
         self.answer_mask <<= 1;

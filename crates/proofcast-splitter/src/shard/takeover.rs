@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofcast_proto::wire::{Ping, Signal};
-use proofcast_proto::{BlockId, Epoch, Generation, SessionId, Time, millis};
+use proofcast_proto::{BlockId, ControlStream, Epoch, Generation, SessionId, Time, millis};
 
 use super::Shard;
 use super::epoch_state::ShardRole;
@@ -64,6 +64,8 @@ impl Shard {
         let Location { team_index, slot } = session.location();
         let (team, generation) = (&mut self.members.teams[team_index], self.epoch.generation());
         let is_announced = session.stream().is_some() && !session.is_stream_used();
+        let announced_at = (session.stream().and_then(ControlStream::waiting_since))
+            .map_or(self.resumed_at, |since| since.max(self.resumed_at));
         match (generation == Some(ping.generation), ping.acceptance) {
             // This process's datagrams do not reach it.
             (true, Some(acceptance)) if acceptance.is_splitter_silent => {}
@@ -72,8 +74,14 @@ impl Shard {
                 session.follower_lease = Some(self.followers.acquire_lease(now, interval));
             }
             // It may have answered the offer before the announcement reached it.
-            (false, None) if is_announced && now - self.resumed_at < ANSWER_DELAY => {}
-            (false, None) => team.handle_presence(now, slot, Presence::Silent),
+            (false, None) if is_announced && now - announced_at < ANSWER_DELAY => {}
+            (false, None) => {
+                // It may have opened that stream and left it, and never opens one again.
+                if is_announced {
+                    session.reset_stream(None);
+                }
+                team.handle_presence(now, slot, Presence::Silent)
+            }
             // The announcement is retransmitted at once.
             (false, Some(_)) if is_announced => session.handle_acknowledgement(now, None),
             (false, Some(acceptance)) => self.outputs.push_back(ShardOutput::Acceptance {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::rate_limit::MIN_SUPPLIER_KBPS;
 use proofcast_proto::wire::DeliveryMode;
-use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
+use proofcast_proto::{BlockId, CHUNK_SIZE, ConnectionId, ContentSet, Epoch, Time};
 
 use super::sources::SOURCE_DELAY;
 use crate::availability::AvailabilityTable;
@@ -110,15 +110,18 @@ impl RequestView<'_> {
             }
             let demand = self.create_demand(id, block, live_since);
             demands.push(demand);
-            if !demand.is_sealed
-                && epochs
-                    .current()
-                    .is_some_and(|epoch| epoch.number() == id.epoch())
-            {
-                let later = (1..=MAX_LOOKAHEAD)
+            if !demand.is_sealed {
+                let is_current =
+                    (epochs.current()).is_some_and(|epoch| epoch.number() == id.epoch());
+                let max_distance = match is_current {
+                    true => MAX_LOOKAHEAD,
+                    false => self.count_later_blocks(id).unwrap_or(0).min(MAX_LOOKAHEAD),
+                };
+                let later = (1..=max_distance)
                     .map(|distance| (BlockId(id.0 + distance), interval * distance as u32));
                 let later = later.filter(|(id, delay)| {
-                    demand.sealed_at + *delay <= now + interval
+                    !is_current
+                        || demand.sealed_at + *delay <= now + interval
                         || self.availability.get_block(*id).is_some()
                 });
                 demands.extend(later.map(|(id, delay)| Demand {
@@ -140,6 +143,24 @@ impl RequestView<'_> {
         demands.retain(|demand| demand.deadline - now > self.get_round_trip() + queue_delay);
         demands.sort_by_key(|demand| demand.is_backlog);
         demands
+    }
+
+    /// Returns how many blocks must follow `id`, the expected block of an earlier epoch, for their media to
+    /// reach the next epoch's. Otherwise each would take a round trip to discover.
+    fn count_later_blocks(&self, id: BlockId) -> Option<u64> {
+        let epochs = self.stream.epochs;
+        let position = match self.blocks.get_block(BlockId(id.0.checked_sub(1)?)) {
+            Some(block) => {
+                let manifest = block.manifest()?;
+                manifest.header().position + manifest.length() as u64
+            }
+            None => {
+                let start = epochs.get_successor(Epoch(id.epoch().0.checked_sub(1)?))?;
+                Some(start.first_position).filter(|_| start.first_block == id)?
+            }
+        };
+        let size = (epochs.get_successor(id.epoch())?.first_position).checked_sub(position + 1)?;
+        Some(size / (self.blocks.estimate_data_count().max(1) * CHUNK_SIZE) as u64)
     }
 
     fn create_demand(&self, id: BlockId, block: &Block, live_since: Time) -> Demand {

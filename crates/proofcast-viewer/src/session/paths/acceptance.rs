@@ -21,7 +21,7 @@ const MAX_STALLED_PONG_DELAY: Duration = millis(150);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ActiveState {
     Serving,
-    /// It answers, but has had no media for [`Acceptance::MEDIA_TIMEOUT`].
+    /// It answers, but has had no media for [`Acceptance::MEDIA_TIMEOUT`], or three empty blocks in a row.
     Starved,
     /// It has ignored three pings in a row, or one after an offer or during a stall.
     Silent,
@@ -97,11 +97,20 @@ impl SplitterPaths {
             .is_some_and(|since| now - since >= timeout + self.get_queue_delay() * 2)
         {
             ActiveState::Silent
-        } else if now - self.media_received_at.max(self.selected_at) >= Acceptance::MEDIA_TIMEOUT {
+        } else if self.is_starved(now) {
             ActiveState::Starved
         } else {
             ActiveState::Serving
         }
+    }
+
+    /// Empty blocks show that the sealer runs and lacks its feed. One that reaches no other feed skips the gap
+    /// after [`Acceptance::MEDIA_TIMEOUT`], so the viewer must have left by then.
+    fn is_starved(&self, now: Time) -> bool {
+        let since = self.media_received_at.max(self.selected_at);
+        now - since >= Acceptance::MEDIA_TIMEOUT
+            || (!self.is_stream_slow
+                && self.manifest_received_at - since >= Acceptance::MEDIA_TIMEOUT * 2 / 5)
     }
 
     /// Returns whether neither a manifest nor a pong of the active splitter has arrived lately.
