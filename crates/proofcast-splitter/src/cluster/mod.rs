@@ -46,6 +46,11 @@ const READINESS_DELAY: Duration = millis(300);
 /// A member joins a standby only after its own splitter has been silent for this long.
 const MEMBER_JOIN_DELAY: Duration = millis(400);
 
+/// Returns for how long the announcements and the media of a takeover need the whole uplink.
+pub fn estimate_takeover_duration(member_count: usize) -> Duration {
+    millis(member_count.min(600) as u64)
+}
+
 pub struct Cluster {
     config: SplitterConfig,
     random: StdRng,

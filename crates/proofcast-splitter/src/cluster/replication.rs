@@ -2,12 +2,12 @@
 
 use proofcast_proto::{Generation, Time};
 
-use super::Cluster;
+use super::{Cluster, estimate_takeover_duration};
 use crate::group_addresses::GroupAddresses;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
 use crate::record::MemberRecord;
-use crate::server_message::{ServerMessage, TeamUpdate, Update};
+use crate::server_message::{ServerMessage, TakeoverRank, TeamUpdate, Update};
 
 /// This many records fit [`crate::MAX_SERVER_MESSAGE_SIZE`] several times.
 const RECORDS_PER_MESSAGE: usize = 1_000;
@@ -18,21 +18,25 @@ impl Cluster {
         &mut self,
         now: Time,
         updates: Vec<TeamUpdate>,
-        team_count: usize,
+        (team_count, member_count): (usize, usize),
         list_teams_from: impl Fn(usize) -> Teams,
         outbox: &mut Outbox,
     ) -> Vec<usize> {
         let Some(active) = self.role.as_active_mut() else {
             return Vec::new();
         };
+        let is_resuming = now - active.activated_at < estimate_takeover_duration(member_count);
         let (generation, replicator) = (active.certificate.generation, &mut active.replicator);
         for update in updates {
             replicator.send_update(|| Update::Team(update.clone()));
         }
         let standbys = (self.servers.list_heartbeats(now)).filter(|(index, heartbeat)| {
-            (heartbeat.standby)
-                .is_some_and(|state| state.needs_snapshot && state.leader == generation)
-                && replicator.send_snapshot(now, *index, team_count)
+            (heartbeat.standby).is_some_and(|state| {
+                // One that has the predecessor's members can wait for the media of the takeover.
+                state.needs_snapshot
+                    && state.leader == generation
+                    && !(is_resuming && state.takeover_rank == Some(TakeoverRank::Stale))
+            }) && replicator.send_snapshot(now, *index, team_count)
         });
         let indices = standbys.map(|(index, _)| index).collect();
         replicator.continue_snapshots(list_teams_from);

@@ -150,11 +150,10 @@ impl Coordinator {
     fn replicate_members(&mut self, now: Time) {
         let updates = self.admission.take_updates();
         let members = self.admission.members();
-        let (team_count, list_teams) = (members.teams().len(), |index| {
-            members.create_snapshot(index)
-        });
+        let counts = (members.teams().len(), members.member_count());
+        let list_teams = |index| members.create_snapshot(index);
         for server_index in
-            (self.cluster).replicate_members(now, updates, team_count, list_teams, &mut self.outbox)
+            (self.cluster).replicate_members(now, updates, counts, list_teams, &mut self.outbox)
         {
             self.update_admission(now, AdmissionInput::ServerConnected(server_index));
         }

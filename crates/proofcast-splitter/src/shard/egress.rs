@@ -32,7 +32,7 @@ const MIN_NOTICE_SHARE: f64 = 0.1;
 /// Refusals beyond this share are dropped, or their retries would keep the link full.
 const REFUSAL_SHARE: f64 = 0.05;
 
-/// A class may spend this much of its share at once, which covers the announcements of a takeover.
+/// A class may spend this much of its share at once, except after an announcement.
 const SHARE_BURST: Duration = millis(400);
 
 /// Exceeds a block interval, because the padding of a block is queued at once.
@@ -402,6 +402,10 @@ impl EgressScheduler {
         }
         if self.announcement_count > 0 {
             self.announcement_count -= 1;
+            // The backlog of turns follows, and a burst of pongs or notices would delay it.
+            for class in [Class::Signal, Class::Notice] {
+                self.queues[class as usize].share_used_until = Some(now + SHARE_BURST);
+            }
             return self.queues[Class::Notice as usize].pop_entry();
         }
         // The driver's cost is per datagram, so while it is the limit, the shares are of datagrams.

@@ -6,12 +6,10 @@ use std::time::Duration;
 use proofcast_cluster::records::BanSet;
 use proofcast_proto::{PeerId, Time, millis};
 
+use crate::cluster::estimate_takeover_duration;
+
 /// A standby takes over within this time of its leader's failure.
 const RETENTION: Duration = millis(3_000);
-
-/// What a standby has retained is announced after the media of its takeover, which takes this long per member.
-const DELAY_PER_MEMBER: Duration = millis(1);
-const MAX_DELAY: Duration = millis(600);
 
 /// A fifth of a full team fits. More would delay the media at the busiest moment of a takeover.
 const MAX_RETAINED_COUNT: usize = 128;
@@ -73,7 +71,8 @@ impl ExpulsionQueue {
             .expelled_peers
             .extend(self.unreported.iter().map(|expulsion| expulsion.peer_id));
         self.unproven.append(&mut self.unreported);
-        let delay = (DELAY_PER_MEMBER * member_count as u32).min(MAX_DELAY);
+        // What a standby has retained is announced after the media of its takeover.
+        let delay = estimate_takeover_duration(member_count);
         let held_until = self.standby_until.filter(|time| now - *time < delay);
         let is_due = |expulsion: &mut Expulsion| {
             Some(expulsion.expelled_at) > held_until && bans.contains_peer(&expulsion.peer_id)
@@ -120,7 +119,7 @@ mod tests {
         let batch = queue.poll_batch(now, true, &bans, 1_000);
         assert_eq!(batch.expelled_peers, [forger, same_account]);
         assert!(batch.forgers_by_team.is_empty());
-        let now = now + MAX_DELAY;
+        let now = now + estimate_takeover_duration(1_000);
         let batch = queue.poll_batch(now, true, &bans, 1_000);
         assert_eq!(batch.forgers_by_team, [(4, vec![forger])].into());
 
