@@ -28,6 +28,8 @@ pub struct Link {
     pub read_position: LogPosition,
     /// The count of log entries that the edge has or has been sent.
     pub sent_log_count: usize,
+    /// Whether the other node's latest requested snapshot has arrived whole.
+    pub has_snapshot: bool,
     request_id: u32,
     next_sequence: u64,
     /// The other node's latest request, and the latest that was answered.
@@ -49,6 +51,7 @@ impl Link {
             is_core,
             read_position: LogPosition::default(),
             sent_log_count: 0,
+            has_snapshot: false,
             request_id,
             next_sequence: 0,
             peer_request_id: None,
@@ -85,6 +88,7 @@ impl Link {
             true => self.next_sequence += 1,
             false => self.request_snapshot(),
         }
+        self.has_snapshot |= is_next && matches!(message.body, RecordBody::Heartbeat(_));
         is_next
     }
 
@@ -107,6 +111,7 @@ impl Link {
 
     pub fn request_snapshot(&mut self) {
         (self.request_id, self.next_sequence) = (self.request_id.wrapping_add(1), 0);
+        self.has_snapshot = false;
         self.schedule_heartbeat();
     }
 

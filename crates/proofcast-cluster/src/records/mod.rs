@@ -332,6 +332,7 @@ impl RecordSet {
                 self.is_paused = false;
                 self.send_deferred_bans(now);
                 self.update_links(now, None);
+                self.update_staleness(now);
                 self.update_holders(now, is_active);
             }
             RecordInput::Figures(bytes) => {
@@ -363,6 +364,16 @@ impl RecordSet {
             .map(|(set_at, unix_ms)| unix_ms + (now - set_at).as_millis() as u64)
     }
 
+    /// A store that refuses writes lacks the bans that other core nodes have enforced during a pause, so a
+    /// read of it suffices only with their snapshots, or once a running node would have sent one.
+    fn update_staleness(&mut self, now: Time) {
+        let has_snapshots = (self.links.values()).all(|link| !link.is_core || link.has_snapshot);
+        let read_at = self.store_read_at.filter(|_| self.is_core());
+        self.stale_since.take_if(|since| {
+            read_at >= Some(*since) && (has_snapshots || now - *since >= SNAPSHOT_TIMEOUT)
+        });
+    }
+
     fn handle_store_read(&mut self, now: Time, read_at: Time) {
         if !std::mem::replace(&mut self.is_loaded, true) {
             self.offer_recent_bans();
@@ -373,9 +384,7 @@ impl RecordSet {
             self.merge_records(own_key.map(DurableRecord::SealKey));
         }
         self.store_read_at = Some(read_at);
-        // The store may lack a ban that another core node has enforced, and whose snapshot ends the wait sooner.
-        let delay = SNAPSHOT_TIMEOUT * u32::from(self.config.table.list_cores().len() > 1);
-        self.stale_since.take_if(|since| read_at >= *since + delay);
+        self.update_staleness(now);
         let records = self.quarantine.release_records(&self.trust);
         self.merge_records(records);
         (self.catch_up).handle_loaded(now, &self.holders, self.trust.revocations());
