@@ -197,6 +197,11 @@ impl ControlStream {
         (self.sender.bytes.len() as u64) < WINDOW_SIZE / 2
     }
 
+    /// The bytes that have not been acknowledged.
+    pub fn buffered_size(&self) -> usize {
+        self.sender.bytes.len()
+    }
+
     /// Since when the oldest outstanding acknowledgement has been awaited on a timer.
     pub fn waiting_since(&self) -> Option<Time> {
         self.backoff.map(|backoff| backoff.started_at)

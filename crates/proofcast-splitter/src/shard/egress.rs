@@ -29,6 +29,10 @@ const CONTROL_SHARE: f64 = 0.25;
 /// Notices get half of what the turns and the unpaced traffic leave, but at least this share.
 const MIN_NOTICE_SHARE: f64 = 0.1;
 
+/// Roster deltas are created only while the notices wait less than this, so that an expulsion finds no
+/// long queue, in which its stream would have earlier bytes.
+const MAX_NOTICE_BACKLOG: Duration = millis(200);
+
 /// Refusals beyond this share are dropped, or their retries would keep the link full.
 const REFUSAL_SHARE: f64 = 0.05;
 
@@ -243,6 +247,19 @@ impl EgressScheduler {
         let datagram_count = queues.clone().map(|queue| queue.entries.len()).sum();
         compute_send_duration(queues.map(|queue| queue.byte_count).sum(), self.rate_kbps)
             .max(self.drain.estimate_backlog(datagram_count))
+    }
+
+    /// Returns how many more bytes of notices leave within [`MAX_NOTICE_BACKLOG`] at the rate of their share.
+    pub fn get_notice_allowance(&self) -> usize {
+        let queue = &self.queues[Class::Notice as usize];
+        let share_size = f64::from(self.rate_kbps)
+            * self.notice_share
+            * 125.0
+            * MAX_NOTICE_BACKLOG.as_secs_f64();
+        match self.drain.estimate_backlog(queue.entries.len()) > MAX_NOTICE_BACKLOG {
+            true => 0,
+            false => (share_size as usize).saturating_sub(queue.byte_count),
+        }
     }
 
     /// Returns for how long the driver has taken less than the pacer allows.

@@ -8,6 +8,7 @@ use super::link_estimator::LinkLoad;
 use super::member_table::MemberTable;
 use super::transmitter::Transmitter;
 use crate::load_budget::{LoadState, SpareLoad};
+use crate::record::Location;
 use crate::team::Member;
 
 /// The least uplink that a deployment has for each team.
@@ -103,6 +104,20 @@ impl Shard {
             .record_spare_usage(egress.take_notice_count() as f64);
         self.budget.handle_sample(now, paths.sample_queue(now));
         (self.members.sessions).set_queue_delay(self.budget.get_queue_delay());
+        self.release_deltas(now);
+    }
+
+    fn release_deltas(&mut self, now: Time) {
+        let MemberTable {
+            teams, sessions, ..
+        } = &mut self.members;
+        sessions.set_delta_allowance(self.transmitter.egress.get_notice_allowance());
+        while let Some(id) = sessions.poll_waiting_session() {
+            if let Some(session) = sessions.get_session(id) {
+                let Location { team_index, slot } = session.location();
+                sessions.push_deltas(now, id, || teams[team_index].poll_roster_delta(now, slot));
+            }
+        }
     }
 
     pub(super) fn get_spare_load(&self) -> SpareLoad {

@@ -144,6 +144,7 @@ impl PingResponder {
         let Some(reply) = team.create_ping_reply(location.slot) else {
             return;
         };
+        let ping_interval = (team.roster().mesh()).limit_ping_interval(reply.ping_interval);
         let pong = Pong {
             ping_id: ping.id,
             cookie: cookie.unwrap_or_default(),
@@ -156,7 +157,7 @@ impl PingResponder {
             max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
             slot_count: reply.slot_count,
             relay_count: reply.relay_count,
-            ping_interval_ms: reply.ping_interval.as_millis() as u16,
+            ping_interval_ms: ping_interval.as_millis() as u16,
             is_sampled: reply.is_sampled,
             is_stream_unknown: epoch.is_active() && !session.has_stream(ping.acknowledgement),
             mode: reply.mode,

@@ -5,6 +5,7 @@ use crate::record::SessionMap;
 use crate::team::{RosterDelta, Team};
 use proofcast_proto::Route;
 use proofcast_proto::wire::RosterState;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use proofcast_proto::wire::Notice;
@@ -23,6 +24,11 @@ pub struct SessionTable {
     scheduled: Vec<SessionId>,
     /// Of the queue that all members have in common.
     queue_delay: Duration,
+    /// The bytes of roster deltas that may still be created in this tick. `None` before the first.
+    delta_allowance: Option<usize>,
+    /// The sessions whose deltas wait for an allowance, oldest first, and the same as a set.
+    waiting_ids: VecDeque<SessionId>,
+    waiting_set: BTreeSet<SessionId>,
 }
 
 impl SessionTable {
@@ -48,13 +54,23 @@ impl SessionTable {
         self.queue_delay = queue_delay;
     }
 
+    pub fn set_delta_allowance(&mut self, byte_count: usize) {
+        self.delta_allowance = Some(byte_count);
+    }
+
+    /// Returns the session that has waited longest for [`Self::push_deltas`], while the allowance lasts.
+    pub fn poll_waiting_session(&mut self) -> Option<SessionId> {
+        let id = (self.waiting_ids).pop_front_if(|_| self.delta_allowance != Some(0))?;
+        self.waiting_set.take(&id)
+    }
+
     pub fn close_streams(&mut self) {
         self.sessions
             .values_mut()
             .for_each(|session| session.reset_stream(None));
     }
 
-    /// Sends roster deltas while the member's stream has capacity, and returns their count.
+    /// Sends roster deltas while the member's stream has capacity and the allowance lasts, and returns their count.
     pub fn push_deltas(
         &mut self,
         now: Time,
@@ -70,12 +86,21 @@ impl SessionTable {
             return 0;
         }
         let mut delta_count = 0;
-        while self.get_stream(id).is_some_and(ControlStream::has_capacity)
-            && let Some((notices, urgency)) = poll_delta()
-        {
+        while let Some(stream) = self.get_stream(id).filter(|stream| stream.has_capacity()) {
+            if self.delta_allowance == Some(0) {
+                self.waiting_ids
+                    .extend(self.waiting_set.insert(id).then_some(id));
+                break;
+            }
+            let previous_size = stream.buffered_size();
+            let Some((notices, urgency)) = poll_delta() else {
+                break;
+            };
             for notice in &notices {
                 self.push_notice(now, id, notice, urgency);
             }
+            let size = self.get_stream(id).map_or(0, ControlStream::buffered_size) - previous_size;
+            self.delta_allowance = (self.delta_allowance).map(|rest| rest.saturating_sub(size));
             delta_count += 1;
         }
         delta_count

@@ -12,16 +12,18 @@ use proofcast_proto::wire::{
 };
 use proofcast_proto::{PeerId, Slot, Time, millis};
 
-use super::liveness::MAX_PING_INTERVAL;
 use crate::slot_map::SlotMap;
 
 /// Each change is in this many consecutive bulletins. If a third of the relays withhold them, a member
 /// misses one change in 700.
 const REPETITION_COUNT: usize = 6;
 
-/// A member that has not acknowledged an expulsion by then gets it on its control stream. Nearly every
-/// member has pinged since its first bulletin, and 1.5 s of promise 2 remain.
-const EXPULSION_RETRY_DELAY: Duration = MAX_PING_INTERVAL.saturating_add(millis(300));
+/// The ping interval while expulsions await their acknowledgements. It costs fewer packets than their retries would.
+const EXPULSION_PING_INTERVAL: Duration = millis(2_000);
+
+/// A member that has not acknowledged an expulsion by then gets it on its control stream. With the wait of a
+/// reporter and that for a durable ban, 1.3 s of promise 2 remain.
+const EXPULSION_RETRY_DELAY: Duration = EXPULSION_PING_INTERVAL.saturating_add(millis(300));
 
 /// A fifth of the largest team.
 const MAX_EXPELLED_COUNT: usize = 200;
@@ -173,6 +175,13 @@ impl MeshLog {
         }
     }
 
+    pub fn limit_ping_interval(&self, interval: Duration) -> Duration {
+        match self.retries.is_empty() {
+            true => interval,
+            false => interval.min(EXPULSION_PING_INTERVAL),
+        }
+    }
+
     /// Returns forgers, and the members that have not acknowledged their expulsion in time.
     pub fn poll_retry(&mut self, now: Time) -> Option<(Vec<PeerId>, Vec<Slot>)> {
         let retry = self.retries.pop_front_if(|retry| now >= retry.due_at)?;
@@ -253,10 +262,11 @@ impl MeshLog {
     ) -> Option<(MeshChanges, bool)> {
         let cursor = (self.cursors.get(slot))
             .filter(|cursor| cursor.sent_version < self.version && !self.gets_bulletins(slot))?;
+        // A bulletin from before the subscription, late or replayed, can fill a slot that is empty now.
         let is_needed = |(version, change): &&(u64, Change)| {
             *version > cursor.start_version
-                || matches!(*change, Change::Entry(other) if self.get_revision(other)
-                    != cursor.held_revisions.get(usize::from(other.0)).copied().unwrap_or(0))
+                || matches!(*change, Change::Entry(other) if self.entries.get(other).is_none()
+                    || Some(&self.get_revision(other)) != cursor.held_revisions.get(usize::from(other.0)))
         };
         let needed = self
             .select_changes(cursor.sent_version)
