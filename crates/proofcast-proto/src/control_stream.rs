@@ -389,10 +389,6 @@ impl SendBuffer {
             range if range.is_empty() => {
                 self.sent_offset..self.end_offset().min(base + WINDOW_SIZE)
             }
-            // New bytes that follow share its segments.
-            range if range.end >= self.sent_offset => {
-                range.start..self.end_offset().min(base + WINDOW_SIZE)
-            }
             range => range,
         };
         let end = due.end.min(due.start + MAX_SEGMENT_SIZE);

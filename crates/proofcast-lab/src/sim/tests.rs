@@ -234,7 +234,7 @@ fn forger_is_expelled_within_5_s_while_servers_and_the_store_fail_in_turn() {
 /// journal/compound-server-faults.md describes what each of these seeds exposed.
 #[test]
 fn takeover_among_other_server_faults_misses_no_chunk() {
-    for seed in [700_749, 700_255, 700_335, 700_483, 820_133] {
+    for seed in [700_749, 700_411, 700_255, 700_335, 700_483, 820_133] {
         let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
         assert_eq!(report.verdict, Verdict::Pass, "{report}");
     }

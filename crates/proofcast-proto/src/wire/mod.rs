@@ -14,6 +14,7 @@ mod reader;
 mod refusal;
 mod routes;
 mod signal;
+mod starvation;
 mod stream_history;
 
 mod waiting_pass;

@@ -11,6 +11,8 @@ const MAX_REDIRECT_INTERVAL: Duration = millis(8_000);
 pub struct MediaMonitor {
     /// The first and the last arrival of the latest run without an outage.
     run: Option<(Time, Time)>,
+    /// When the last block arrived, with or without media.
+    block_at: Time,
     /// A slow stream counts as no media.
     is_slow: bool,
     redirected_at: Time,
@@ -22,6 +24,7 @@ impl MediaMonitor {
     pub fn new(now: Time) -> Self {
         Self {
             run: None,
+            block_at: now,
             is_slow: false,
             redirected_at: now,
             has_newcomer: false,
@@ -37,8 +40,9 @@ impl MediaMonitor {
         self.has_newcomer = true;
     }
 
-    pub fn record_media(&mut self, now: Time) {
-        if self.is_slow {
+    pub fn record_block(&mut self, now: Time, has_media: bool) {
+        self.block_at = now;
+        if self.is_slow || !has_media {
             return;
         }
         let run = (self.run).filter(|_| self.has_media(now));
@@ -64,7 +68,10 @@ impl MediaMonitor {
         } else {
             interval
         };
-        let is_due = !self.has_media(now) && now - self.redirected_at >= interval;
+        let is_starved = (self.run).is_none_or(|(_, last_at)| {
+            Acceptance::is_starved(now, last_at, Some(self.block_at).filter(|_| !self.is_slow))
+        });
+        let is_due = is_starved && now - self.redirected_at >= interval;
         if is_due {
             (self.redirected_at, self.has_newcomer) = (now, false);
         }

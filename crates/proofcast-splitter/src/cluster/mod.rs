@@ -15,6 +15,7 @@ mod standby;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use proofcast_cluster::Replica;
 use proofcast_proto::wire::Acceptance;
 use proofcast_proto::{
@@ -31,6 +32,7 @@ use self::replicator::Replicator;
 pub use self::role::{Role, Scope, Transition};
 pub use self::server_table::ServerTable;
 use self::standby::Standby;
+use crate::admission::decode_group_status;
 use crate::beacon::{BeaconReceiver, BeaconSender};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
@@ -62,6 +64,8 @@ pub struct Cluster {
     /// As of the last tick.
     acceptance_counts: AcceptanceCounts,
     demand_since: Option<Time>,
+    /// The group's record in the store, and when that last changed.
+    stored_record: Option<(Bytes, Time)>,
     started_at: Time,
     /// When this process last became active, or could not hear the others.
     resumed_at: Time,
@@ -99,6 +103,7 @@ impl Cluster {
             acceptances: AcceptanceTable::default(),
             acceptance_counts: AcceptanceCounts::default(),
             demand_since: None,
+            stored_record: None,
             started_at: now,
             resumed_at: now,
             shutdown: None,
@@ -139,12 +144,18 @@ impl Cluster {
     }
 
     /// Returns whether viewers wait for this process's media, so that it needs a sealer.
-    pub fn needs_stream(&self, now: Time, local: LocalState) -> bool {
+    pub fn needs_stream(&self, now: Time, local: LocalState, has_origin: bool) -> bool {
         match self.role {
             Role::Starting | Role::Following(_) => false,
             // Where every member has gone, the viewers of a cache may remain.
             Role::Offering(..) => {
-                !self.acceptances.is_empty() || self.is_offer_unanswered(now, local)
+                let is_unanswered = self.is_offer_unanswered(now, local);
+                match self.is_leader_recorded(now) {
+                    true => {
+                        self.acceptance_counts.member_count > 0 || (is_unanswered && has_origin)
+                    }
+                    false => !self.acceptances.is_empty() || is_unanswered,
+                }
             }
             Role::Active(_) | Role::Yielding(..) => true,
         }
@@ -153,6 +164,17 @@ impl Cluster {
     /// Notes that this process could not hear the others until `now`, so their silence proves nothing.
     pub fn handle_interruption(&mut self, now: Time) {
         self.resumed_at = now;
+    }
+
+    /// Takes the record of any group from the store. Only an active splitter writes one.
+    pub fn handle_stored_record(&mut self, now: Time, record: &Bytes) {
+        if (self.stored_record.as_ref()).is_none_or(|(known, _)| known != record)
+            && decode_group_status(record).is_some_and(|group| group.name == self.config.group_name)
+        {
+            // The first may be left over from an earlier broadcast.
+            let changed_at = self.stored_record.as_ref().map_or(Time::MIN, |_| now);
+            self.stored_record = Some((record.clone(), changed_at));
+        }
     }
 
     pub fn handle_server_refused(&mut self, server_index: usize) {
@@ -164,7 +186,6 @@ impl Cluster {
         self.beacons.record_server_key(server_index, key);
     }
 
-    /// Notes that a block with media has reached this process.
     /// See [`MediaMonitor::set_slow_stream`].
     pub fn set_slow_stream(&mut self, is_slow: bool) -> bool {
         self.media.set_slow_stream(is_slow)
@@ -178,8 +199,8 @@ impl Cluster {
         self.media.is_steady(now)
     }
 
-    pub fn record_media(&mut self, now: Time) {
-        self.media.record_media(now);
+    pub fn record_block(&mut self, now: Time, has_media: bool) {
+        self.media.record_block(now, has_media);
     }
 
     pub fn begin_shutdown(&mut self, now: Time) {

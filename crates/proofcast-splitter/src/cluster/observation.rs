@@ -120,6 +120,7 @@ impl Cluster {
             .is_some_and(|standby| self.servers.has_refused(standby.leader_index));
         let is_vacant = match local.member_count {
             _ if self.role.is_active() => false,
+            0 if !is_stopped && self.is_leader_recorded(now) => false,
             0 => is_stopped || !self.acceptances.is_empty() || self.is_offer_unanswered(now, local),
             _ => is_stopped && self.is_offer_unanswered(now, local),
         };
@@ -133,6 +134,12 @@ impl Cluster {
     pub(super) fn is_offer_unanswered(&self, now: Time, local: LocalState) -> bool {
         matches!(self.role, Role::Offering(_, since)
             if now - since >= SETTLING_DURATION * 2 && local.member_heard_at < Some(since))
+    }
+
+    /// Returns whether the store shows that the leader runs. It renews its record every second.
+    pub(super) fn is_leader_recorded(&self, now: Time) -> bool {
+        (self.stored_record.as_ref())
+            .is_some_and(|(_, changed_at)| now - *changed_at < DISCOVERY_TIMEOUT)
     }
 
     fn count_better_standbys(&self, now: Time, local: LocalState) -> usize {

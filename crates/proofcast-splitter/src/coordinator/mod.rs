@@ -223,6 +223,7 @@ impl Coordinator {
                 self.update_records(now, RecordInput::Loaded { read_at })
             }
             StoreEvent::GroupRecord(record) => {
+                self.cluster.handle_stored_record(now, &record);
                 self.update_admission(now, AdmissionInput::GroupRecord(record));
             }
         }

@@ -177,9 +177,7 @@ impl Coordinator {
         if rendition == RenditionIndex::LOWEST && self.cluster.set_slow_stream(message.is_slow) {
             (self.outbox).send_to_shard(ShardInput::SlowStream(message.is_slow));
         }
-        if !block.media.is_empty() {
-            self.cluster.record_media(now);
-        }
+        self.cluster.record_block(now, !block.media.is_empty());
         (self.statistics).record_skip(
             message.dropped_byte_count,
             self.cluster.takeover_count() > 0,

@@ -97,20 +97,15 @@ impl SplitterPaths {
             .is_some_and(|since| now - since >= timeout + self.get_queue_delay() * 2)
         {
             ActiveState::Silent
-        } else if self.is_starved(now) {
+        } else if Acceptance::is_starved(
+            now,
+            self.media_received_at.max(self.selected_at),
+            Some(self.manifest_received_at).filter(|_| !self.is_stream_slow),
+        ) {
             ActiveState::Starved
         } else {
             ActiveState::Serving
         }
-    }
-
-    /// Empty blocks show that the sealer runs and lacks its feed. One that reaches no other feed skips the gap
-    /// after [`Acceptance::MEDIA_TIMEOUT`], so the viewer must have left by then.
-    fn is_starved(&self, now: Time) -> bool {
-        let since = self.media_received_at.max(self.selected_at);
-        now - since >= Acceptance::MEDIA_TIMEOUT
-            || (!self.is_stream_slow
-                && self.manifest_received_at - since >= Acceptance::MEDIA_TIMEOUT * 2 / 5)
     }
 
     /// Returns whether neither a manifest nor a pong of the active splitter has arrived lately.
