@@ -225,6 +225,31 @@ mod tests {
     use crate::record::{Location, MemberRecord};
 
     #[test]
+    fn deltas_wait_in_order_for_an_allowance_and_an_expulsion_does_not() {
+        let (mut table, now) = (SessionTable::default(), Time::ZERO);
+        let delta = || (vec![Notice::Roster(Default::default())], Urgency::Routine);
+        table.set_delta_allowance(1);
+        for (number, expected_count) in [(0, 1), (2, 0), (1, 0)] {
+            let (record, slot) = (MemberRecord::create_numbered(number), Slot(0));
+            let team_index = 0;
+            let mut session = Session::new(&record, Location { team_index, slot });
+            session.reset_stream(Some(ControlStreamId([1; 6])));
+            table.insert_session(record.session, session);
+            let count = table.push_deltas(now, record.session, || Some(delta()));
+            assert_eq!(count, expected_count);
+        }
+        table.forward_notice(now, SessionId(1), &Notice::Expel(Vec::new()));
+        let mut recipients = BTreeSet::new();
+        table.queue_segments(now, |id, _, _| recipients.insert(id.0));
+        assert_eq!(recipients, [0, 1].into());
+
+        assert_eq!(table.poll_waiting_session(), None);
+        table.set_delta_allowance(1_000);
+        let ids = std::iter::from_fn(|| table.poll_waiting_session());
+        assert_eq!(Vec::from_iter(ids), [0, 2, 1].map(SessionId));
+    }
+
+    #[test]
     fn notice_is_repeated_only_to_the_member_that_does_not_acknowledge_it() {
         let (mut table, stream_id) = (SessionTable::default(), ControlStreamId([1; 6]));
         for record in [0, 1].map(MemberRecord::create_numbered) {

@@ -8,7 +8,7 @@ use proofcast_proto::{Time, millis};
 /// Pongs would cost as much as the media, so members of a large team ping less often. There, one
 /// crashed relay carries little and receipts demote it within about a second.
 const PING_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(6_400);
-const MAX_PING_INTERVAL: Duration = millis(3_200);
+pub const MAX_PING_INTERVAL: Duration = millis(3_200);
 
 /// A viewer repeats an unanswered ping after 200 ms. One whose ping is later than this gets no
 /// turns and does not count toward the team's capacity.
