@@ -10,7 +10,7 @@ Traces of single viewers showed four causes. All figures are the worst class in 
 | The cache alone gave such a phone 5% to 7%. A fetch took 700 ms and timed out after 600, so it was repeated, the cache counted as failed, and the splitter sent the block too, on ten connections. | While other fetches finish, the timeout follows the response times, a timeout is no failure of the cache, and an expired fetch counts toward the limit. |
 | With fewer than 25 suppliers, phones were relays. One turn filled a phone's uplink for 700 ms. | They relay only if together they add a quarter to the suppliers' uplink. |
 | Routes counted every member's stripe, although 7 of 50 relayed. Idle stripes filled the honest suppliers' offers, and those then failed for not pushing them. | Active stripes are assigned first, and an idle one counts by the probability that it is a relay's. A neighbor that ignores requests is avoided. |
-| The honest uplinks are 1.2 times the need, and every viewer completed every block in byte ranges | A viewer that supplies nobody leaves the team's pushes for a period, and fetches whole blocks. |
+| The honest uplinks are 1.2 times the need, and every viewer completed every block in byte ranges | A viewer on an uplink under 600 kb/s leaves the team's pushes for a period, and fetches whole blocks. |
 
 ## From the cache alone
 
@@ -44,3 +44,16 @@ That class's limit from a cache is thus about 98%. The class with 0.5% loss gets
 
 The differences among the last six rows are within those between seeds. The threshold follows the fetch's duration so that the viewers whom the cache serves well leave first.
 The lossy class still misses promise 4 on about half of the seeds, and gets about what the cache alone gives it.
+
+The splitter's fallback hides much in that team of 50. With 100 members and 12 Mb/s of splitter uplink, on an intermediate build, leaving gave 93.7%, 93.9% and 92.1%, and never leaving 84.4%, 95.7% and 88.8%.
+So a larger team of this kind still misses promise 4. The copy with 20 members gets 95%, and stays an expected failure.
+
+## Who leaves
+
+At first every viewer that supplies nobody could leave. That was wrong for those with a sound link and `--max-upload 0`, who complete blocks in ranges without harm.
+The teams below have 100 members, of which 20 withhold, and such viewers have 3 Mb/s up and 15 Mb/s down.
+
+| Error-free seconds; the cache's egress in streams | Before | All may leave |
+|---|---|---|
+| 80% upload nothing | 100%; 7.6 | 99.2%; 55 |
+| 25% upload nothing | 99.9%; 0.4 | 100%; 5.2 |

@@ -42,7 +42,7 @@ impl PeerIndex {
 
     /// Yields the slots that may have `peer_id`.
     pub fn list_candidates(&self, peer_id: PeerId) -> impl Iterator<Item = Slot> {
-        (self.id_prefixes.iter().zip(0..))
+        (self.id_prefixes.iter().zip(0..=u16::MAX))
             .filter_map(move |(prefix, index)| (*prefix == peer_id.0[0]).then_some(Slot(index)))
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 
 use proofcast_proto::cache::BlockFetch;
+use proofcast_proto::rate_limit::INITIAL_UPLINK_KBPS;
 use proofcast_proto::wire::{BlockSignal, DeliveryMode, Message, PlaybackReport, Purpose, Signal};
 use proofcast_proto::{
     BlockId, ConnectionId, Content, ContentKind, ContentSet, DatagramOutcome, RelayStatement, Slot,
@@ -41,6 +42,7 @@ pub(crate) struct MediaPipeline {
     /// When content of a stripe last arrived.
     stripe_received_at: Option<Time>,
     relay: RelayService,
+    link_kbps: u32,
     playout: Playout,
     meter: PlaybackMeter,
     bursts: BurstRecorder,
@@ -69,6 +71,7 @@ impl MediaPipeline {
             requests: RequestScheduler::new(now, config.is_repair_enabled, config.has_cache),
             pushes: PushRouter::new(),
             stripe_received_at: None,
+            link_kbps: INITIAL_UPLINK_KBPS,
             relay: RelayService::new(stream, config.identity.clone()),
             playout: Playout::default(),
             meter: PlaybackMeter::new(now),
@@ -182,6 +185,7 @@ impl MediaPipeline {
     }
 
     pub fn set_link_rate(&mut self, link_kbps: u32) {
+        self.link_kbps = link_kbps;
         self.relay.set_link_rate(link_kbps);
     }
 
@@ -439,7 +443,7 @@ impl MediaPipeline {
         });
         let request_view = RequestView {
             is_subscribed: self.pushes.is_subscribed(),
-            uplink_kbps,
+            link_kbps: self.link_kbps,
             stream: view,
             path,
             connections,

@@ -1,4 +1,4 @@
-//! Decides when a viewer that supplies nobody takes the whole stream from the cache instead of its team.
+//! Decides when a viewer on a very slow uplink takes the whole stream from the cache instead of its team.
 //!
 //! Completing every block in byte ranges takes more requests than a phone's uplink carries, and whole blocks
 //! beside the pushes exceed its downlink. Its leaving also frees the team's uplinks for the other members.

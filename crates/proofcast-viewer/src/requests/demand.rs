@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use proofcast_proto::rate_limit::MIN_SUPPLIER_KBPS;
 use proofcast_proto::wire::DeliveryMode;
 use proofcast_proto::{BlockId, CHUNK_SIZE, ConnectionId, ContentSet, Epoch, Time};
 
@@ -14,6 +13,9 @@ use crate::playout::Playout;
 use crate::stream_view::StreamView;
 use crate::verifier::ContentVerifier;
 
+/// Completing every block in byte ranges takes about 200 kb/s of requests and acknowledgments, which must leave room.
+const MIN_RANGE_LINK_KBPS: u32 = 600;
+
 /// The read-only input of the request scheduler.
 pub(crate) struct RequestView<'a> {
     pub stream: StreamView<'a>,
@@ -23,7 +25,8 @@ pub(crate) struct RequestView<'a> {
     pub connections: &'a [ConnectionId],
     /// Whether most stripes are pushed to the viewer.
     pub is_subscribed: bool,
-    pub uplink_kbps: u32,
+    /// The uplink's rate, whatever the upload limit.
+    pub link_kbps: u32,
     pub blocks: &'a BlockBuffer,
     pub availability: &'a AvailabilityTable,
     pub playout: &'a Playout,
@@ -67,9 +70,9 @@ impl RequestView<'_> {
         (self.path).is_some_and(|path| path.is_refused)
     }
 
-    /// Returns whether the viewer supplies no teammate, and can stop all that they send it.
+    /// Returns whether the uplink is too slow for many byte ranges, and the viewer can stop all that teammates send it.
     pub(super) fn may_leave_team(&self) -> bool {
-        self.uplink_kbps < MIN_SUPPLIER_KBPS
+        self.link_kbps < MIN_RANGE_LINK_KBPS
             && match self.path.and_then(|path| path.mode) {
                 Some(DeliveryMode::Stripes) => true,
                 Some(DeliveryMode::Mesh) => !self.stream.peers.gets_bursts(),

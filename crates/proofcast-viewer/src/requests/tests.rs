@@ -45,7 +45,7 @@ impl Harness {
     fn poll_all_requests(&mut self, age_ms: u64) -> Vec<OutgoingRequest> {
         let view = RequestView {
             is_subscribed: false,
-            uplink_kbps: 20_000,
+            link_kbps: 20_000,
             stream: self.fixture.create_view(SEALED_AT_MS + age_ms),
             path: Some(self.path),
             connections: &self.connections,
