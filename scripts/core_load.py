@@ -72,7 +72,7 @@ def fetch_status(port: int) -> Any:
 
 
 def read_counters(pid: int) -> list[float]:
-    """Returns the sent segments, the received segments and the sent MB of the open links, and the main thread's CPU."""
+    """Returns the open links' sent and received segments and sent MB, and the main thread's CPU."""
     sockets = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=True).stdout
     lines = "\n".join(line for line in sockets.splitlines() if f"pid={pid}," in line)
     sent, received, size = (

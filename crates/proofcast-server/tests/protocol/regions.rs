@@ -225,6 +225,20 @@ fn edge_among_many_groups_learns_a_change_at_once_although_it_gets_few_records()
 }
 
 #[test]
+fn few_viewers_that_joined_another_region_return_when_their_own_has_room() {
+    let mut network = start_site(&["east1", "west1"], 40, 4);
+    network.splitters[3].handle_command(network.now, Command::SetDraining(true));
+    network.run_for(500);
+    network.add_viewers(16);
+    network.run_for(4_000);
+    assert_eq!(list_teams(&network), ["east1:east:8", "east1:west:8"]);
+    network.splitters[3].handle_command(network.now, Command::SetDraining(false));
+    network.run_for(8_000);
+    assert_eq!(list_teams(&network), ["east1:east:8", "west1:west:8"]);
+    assert_local_traffic(&mut network);
+}
+
+#[test]
 fn overflow_of_a_full_region_forms_its_own_team_in_another_region() {
     let mut network = start_site(&["east1", "east2", "west1"], 10, 2);
     network.splitters[3].handle_command(network.now, Command::SetDraining(true));

@@ -15,7 +15,7 @@ use crate::admission::placement::get_group_key;
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::{EndPhase, MatchState};
 use crate::outbox::Outbox;
-use crate::record::MemberRecord;
+use crate::record::{Location, MemberRecord};
 use crate::tick::VISITS_PER_TEAM_AND_TICK;
 
 /// Each move costs a whole roster. Beyond this count the visits slow down.
@@ -28,6 +28,9 @@ const MAX_REDIRECTS_PER_TICK: usize = 20;
 
 /// Bounds the joins with which a splitter without media tries a process that it cannot hear.
 const MAX_TRIAL_REDIRECT_COUNT: usize = 256;
+
+/// More viewers of another region relay well enough to stay.
+const MAX_STRAY_COUNT: usize = 32;
 
 /// Exceeds the longest resume window after a takeover.
 const RESUME_TIMEOUT: Duration = millis(30_000);
@@ -82,7 +85,7 @@ impl Membership {
                     };
                     notices.prepare_move(&record, context, &mut self.random, outbox);
                 }
-                if is_draining
+                if (is_draining || self.is_stray(now, location, &record, input.directory))
                     && !has_moved
                     && redirect_count < MAX_REDIRECTS_PER_TICK
                     && self.random.random_bool(DRAIN_PROBABILITY)
@@ -107,6 +110,24 @@ impl Membership {
                 break;
             }
         }
+    }
+
+    /// Returns whether a recent newcomer is one of a few from another region, which has room for it again. A
+    /// takeover there sends some here, and this splitter would feed each directly for the rest of the match.
+    fn is_stray(
+        &self,
+        now: Time,
+        location: Location,
+        record: &MemberRecord,
+        directory: &Directory,
+    ) -> bool {
+        // A viewer that does not reach its region's groups is left alone after this time.
+        let is_recent = || self.members.get_entry_time(location) > Some(now - RESUME_TIMEOUT);
+        record.region != directory.own_region()
+            && !(record.is_monitor || record.is_hosted)
+            && self.members.count_pool_members(record.get_pool()) <= MAX_STRAY_COUNT
+            && is_recent()
+            && (directory.list_redirect_targets(now)).any(|group| group.region == record.region)
     }
 
     pub fn redirect_members(
