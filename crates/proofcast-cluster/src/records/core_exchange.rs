@@ -10,6 +10,10 @@ use super::record::DurableRecord;
 /// About 45 kB, so a reply delays the heartbeats behind it by under 10 ms at 50 Mb/s.
 const MAX_PROOFS_PER_REPLY: usize = 32;
 
+/// About 26 MB, which a link's queue holds. The store later supplies the proofs of a longer backlog.
+/// This many peer IDs also fit one message.
+const MAX_SNAPSHOT_PROOF_COUNT: usize = 16_384;
+
 impl RecordSet {
     /// `is_complete` says that the sender's snapshot and everything since has arrived.
     pub(super) fn handle_core_message(
@@ -74,15 +78,25 @@ impl RecordSet {
     /// Pending bans precede the recent ones, so that the receiver does not take them for durable. A
     /// lost message may have been a request for proofs, so that is repeated too.
     pub(super) fn create_core_snapshot(&self) -> Vec<RecordBody> {
-        let pending_bans = self.pending.list_bans();
-        let mut bodies =
-            Vec::from_iter(pending_bans.map(|pending| RecordBody::PendingBan(pending.ban.clone())));
-        let spooled_bans = (self.pending.list_bans()).filter(|pending| self.is_spooled(pending));
+        let mut pending_bans = Vec::from_iter(self.pending.list_bans());
+        pending_bans.sort_by_key(|pending| pending.is_confirmed);
+        let mut bodies = Vec::from_iter(pending_bans.iter().enumerate().map(|(index, pending)| {
+            let mut ban = pending.ban.clone();
+            if index >= MAX_SNAPSHOT_PROOF_COUNT {
+                ban.proof.clear();
+            }
+            RecordBody::PendingBan(ban)
+        }));
+        let spooled_bans = pending_bans
+            .iter()
+            .filter(|pending| self.is_spooled(pending));
+        let spooled_peers = Vec::from_iter(spooled_bans.map(|pending| pending.ban.key.peer_id));
+        bodies.extend(
+            (spooled_peers.chunks(MAX_SNAPSHOT_PROOF_COUNT))
+                .map(|peers| RecordBody::Spooled(peers.to_vec())),
+        );
         let recent_peers = self.recent.list_keys().into_iter().map(|key| key.peer_id);
         bodies.extend([
-            RecordBody::Spooled(Vec::from_iter(
-                spooled_bans.map(|pending| pending.ban.key.peer_id),
-            )),
             self.create_recent_offer(),
             RecordBody::ProofRequest(recent_peers.filter(|id| self.needs_proof(id)).collect()),
         ]);

@@ -59,3 +59,23 @@ fn bans_that_cannot_be_confirmed_bind_every_edge_and_stop_no_admission() {
     assert!(!site.sets[BYSTANDER].is_stale(site.now));
     assert!(site.sum_sent_sizes(0, BYSTANDER) < BAN_COUNT * create_ban(0, None).proof.len() / 2);
 }
+
+#[test]
+fn snapshot_of_a_long_backlog_fits_the_limits_of_a_link() {
+    let (mut site, proof) = (Site::start(&["main"; 2]), Bytes::from(vec![0; 1_600]));
+    site.isolate_node(1);
+    for key in create_keys(50_000) {
+        let ban = Ban {
+            proof: proof.clone(),
+            ..key.into()
+        };
+        site.apply_input(0, RecordInput::Proven(ban, None));
+    }
+    site.broken_links.clear();
+    site.sent_sizes.clear();
+    site.run_for(300);
+    assert_eq!(site.count_bans(), [50_000; 2]);
+    assert!(site.sets[0].pending.list_bans().all(|ban| ban.is_confirmed));
+    assert!(site.sum_sent_sizes(0, 1) < 40 << 20);
+    assert!(site.sent_sizes.iter().all(|(.., size)| *size < 1 << 20));
+}
