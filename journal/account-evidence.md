@@ -31,7 +31,25 @@ No check at the time of the ban can help, because the thief can also join a core
 | Refusing unbound tickets at an edge | It would lock out every existing login service. |
 | The viewer encrypts its ticket to a core node, which returns a seal | Not built. It closes the gap with ordinary tickets, and edges would need no ticket keys. Each join would take a round trip to the core and about 150 us there (an estimate), so 1.5 cores at 10,000 joins a second, off the main thread. The viewer would need a core certificate before its join. |
 
-`thief_that_has_seen_an_unbound_ticket_gets_no_account_banned` is expected to fail.
+## The account pass
+The gap was closed later. A viewer learns from the TLS handshake that its splitter has an edge's key, and withholds an unbound ticket. The edge redirects it to a core node,
+which verifies the ticket, signs the account for the viewer's key, and redirects it as usual.
+
+| Option | Verdict |
+|---|---|
+| The encrypted ticket above | A join would wait for another node, and the viewer would need a core certificate first. |
+| A proof of knowledge of the ticket's signature | It needs no core, but a primitive for each algorithm that no library offers. |
+| Binding a ticket to the first key that uses it | The thief sees it first. |
+| A pass from a core node | Built. Every step is an existing redirect. A first join costs one or two more connections, one of them at the core; bound tickets avoid that. The rate of such joins was not measured. |
+
+- An edge's key admits nobody by an unbound ticket. Otherwise a forger would present one on purpose, and its account could not be banned.
+- An edge with a splitter's key signs a pass itself as its evidence, so the core accepts no unbound ticket from anyone. The record tests that submitted one now submit a pass.
+- A pass fits a move token, so an account's ban now outlasts the loss of its edge group.
+- A pass lasts 5 minutes whatever the ticket's expiry, so a ticket can admit its own viewer that much longer.
+
+## An edge's name
+A certificate can name a group (`--group`). Dialing the claimed address back would need no new certificate, but a core node could then be made to dial anywhere.
+A key without a group, which is the default, cannot take the name of a running edge or add a member to a configured group. It can take the name of a stopped edge.
 
 ## Cost
 An edge holds a ticket for each member, and for 10 minutes after it leaves: about 120 MB for 200,000 tickets of 600 bytes (computed).

@@ -1,0 +1,33 @@
+# The core among 40 groups
+
+## Problem
+200,000 viewers are about 40 groups, and `match_night`'s forgers then cause 1,300 bans a second. `scripts/core_load.py` runs three core nodes and that many edges, and `ban_load` submits the proofs.
+All figures are single runs of a `dev` build on a machine with a load of 60 to 140, so CPU shares are rough.
+
+The wrong guess was the directory. Its packets were linear, and at 40 groups its bytes were about 5% of the stream's. Nine tenths of the sealer's packets are the stream, one copy for each edge process.
+The terms that grew with the square were elsewhere:
+
+| Term | Change |
+|---|---|
+| Each core node sent each ban, with its proof, to each edge. | Above 2 a second, only keys, in one batch every 100 ms |
+| Each edge submitted to every core node, and each verified five signatures. | Above that rate it picks one, and the others after 300 ms. |
+| Each ticketed join was forwarded to every edge. | One batch every 100 ms. The bytes still grow with joins times groups: 36 MB/s at 10,000 joins a second and 80 edges (computed). |
+| Each record message visited every link. | Only its own |
+| Each group's record went to each edge every second. | About eight a second, and at once if a decision depends on the change |
+
+A report of liveness still has about 14 bytes for each group, so it fits one packet up to about 90 groups.
+
+## Steps, at 40 groups
+The first four runs sent every proof to all three core nodes, as edges did before. That is three times the checks that they now cause.
+
+| Build | Result at 1,300 bans a second |
+|---|---|
+| Before | 500 a second were accepted, links closed, and the sealers took over from each other. |
+| Keys in place of proofs, one message each | All accepted, but not confirmed: the unconfirmed ones caused 240 messages each. |
+| Batches of keys, and snapshots with 32 proofs | The sealers still alternated. A link passed 16 messages a turn of the main loop, and a batch from the store caused one message a ban, so heartbeats queued. |
+| 128 messages a turn, and no such messages | Stalls of up to 230 ms, and three changes of the epoch |
+| The same, with each proof sent to one core node | All confirmed at the edges, no change of the epoch, main threads at 39 to 46% |
+
+## etcd
+A batch takes three round trips, and every core node writes the same bans. Nested transactions raise a batch from 120 to 960 bans, and a small rest goes with the next batch, because it won against full ones.
+At 150 ms the store took about 700 a second, which does not keep up. Bans are confirmed by two spools meanwhile. The next step is one writer, or proofs outside the log's transaction.
