@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofcast_proto::{PerRendition, Time};
 
-use super::audience::NO_TEAM;
+use super::audience::{Chunk, NO_TEAM};
 use super::{Checker, Scope, find_quantile};
 use crate::history::{Event, Latency, Record};
 use crate::plan::{Node, Plan};
@@ -154,16 +154,21 @@ impl Checker<'_> {
                 .map(|feed| vec![None; feed.chunk_times().len()]),
         );
         for (viewer, spans) in self.select_spans(scope) {
-            for chunk in
-                (spans.into_iter()).flat_map(|span| self.list_chunks(viewer, span.interval))
-            {
-                let first_at =
-                    first_times[chunk.rendition][chunk.index].get_or_insert(self.plan.end_at);
-                let latency = viewer.get_latency(chunk);
-                if latency != Latency::MISSING {
-                    *first_at = (chunk.produced_at
-                        + Duration::from_millis(latency.verified_ms.into()))
-                    .min(*first_at);
+            let get_verified_time = |chunk: Chunk| {
+                let latency =
+                    Some(viewer.get_latency(chunk)).filter(|it| *it != Latency::MISSING)?;
+                Some(chunk.produced_at + Duration::from_millis(latency.verified_ms.into()))
+            };
+            for span in spans {
+                // A viewer that leaves the team, as by a switch, verifies its next chunk in another.
+                let mut later = self.list_chunks(viewer, span.interval.end..Time::MAX);
+                let continued_at = later.find_map(get_verified_time).unwrap_or(Time::MAX);
+                for chunk in self.list_chunks(viewer, span.interval) {
+                    let first_at =
+                        first_times[chunk.rendition][chunk.index].get_or_insert(self.plan.end_at);
+                    *first_at = get_verified_time(chunk)
+                        .unwrap_or(continued_at)
+                        .min(*first_at);
                 }
             }
         }

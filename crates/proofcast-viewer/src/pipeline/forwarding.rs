@@ -58,7 +58,9 @@ impl MediaPipeline {
             // The subscriptions are back in place by the first block that needs them.
             declines_media: self
                 .requests
-                .relies_on_cache(view.now + path.round_trip * 2),
+                .relies_on_cache(view.now + path.round_trip * 2)
+                || self.requests.gets_direct_pushes(view.now)
+                || self.is_link_overloaded,
             is_reliable: &|slot| self.requests.is_reliable(Source::Neighbor(slot)),
         })
     }

@@ -41,6 +41,8 @@ pub(crate) struct MediaPipeline {
     pushes: PushRouter,
     /// When content of a stripe last arrived.
     stripe_received_at: Option<Time>,
+    /// Pushes would then fill the link with blocks after the switch, while earlier ones are missing.
+    is_link_overloaded: bool,
     relay: RelayService,
     link_kbps: u32,
     playout: Playout,
@@ -72,6 +74,7 @@ impl MediaPipeline {
             pushes: PushRouter::new(),
             stripe_received_at: None,
             link_kbps: INITIAL_UPLINK_KBPS,
+            is_link_overloaded: false,
             relay: RelayService::new(stream, config.identity.clone()),
             playout: Playout::default(),
             meter: PlaybackMeter::new(now),
@@ -92,6 +95,10 @@ impl MediaPipeline {
     /// See [`Playout::set_closing`].
     pub fn set_closing(&mut self, is_closing: bool) {
         self.playout.set_closing(is_closing);
+    }
+
+    pub fn set_link_overloaded(&mut self, is_overloaded: bool) {
+        self.is_link_overloaded = is_overloaded;
     }
 
     pub fn blocks(&self) -> &BlockBuffer {

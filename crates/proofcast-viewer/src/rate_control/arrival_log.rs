@@ -53,6 +53,12 @@ impl ArrivalLog {
         peak_size / 125.0 / (window + WINDOW_BIAS).as_secs_f64()
     }
 
+    /// Returns the rate over the last `window`.
+    pub fn get_recent_kbps(&self, now: Time, window: Duration) -> f64 {
+        let indices = get_bin_index(now - window) + 1..=get_bin_index(now);
+        indices.map(|index| self.get_size(index)).sum::<f64>() / 125.0 / window.as_secs_f64()
+    }
+
     fn get_size(&self, index: i64) -> f64 {
         let (bin_index, size) = self.bins[index.rem_euclid(BIN_COUNT) as usize];
         if bin_index == index { size } else { 0.0 }

@@ -30,6 +30,9 @@ const PROBE_TOLERANCE: f64 = 1.1;
 /// The rate of a full link is measured over this time, which outlasts jitter and the gap between blocks.
 const RATE_WINDOW: Duration = millis(300);
 
+/// A probe no longer holds once the bursts have slowed to this part of their rate at its time.
+const CHANGED_BURST_RATIO: f64 = 0.75;
+
 /// A longer delay of a pong is a queue, and not jitter.
 const MIN_QUEUE_DELAY: Duration = millis(60);
 
@@ -69,10 +72,14 @@ pub(crate) struct RateController {
     /// The rendition of the last tick, and when that began.
     current: Option<RenditionIndex>,
     entered_at: Time,
+    /// An up-switch adds to the lag, so it waits for a keyframe at which that is not rising.
+    postpones_rise: bool,
     /// When the link last had a backlog.
     busy_at: Time,
     fetched_at: Time,
     probed_at: Time,
+    /// [`Symptoms::tight_burst_kbps`] at the last probe.
+    probed_burst_kbps: f64,
     raised_at: Time,
     lowered_at: Time,
     /// The least time from a down-switch to the next probe. It doubles while up-switches fail.
@@ -89,6 +96,22 @@ struct Period {
     started_at: Time,
     peak_lag: Duration,
     has_error: bool,
+}
+
+/// What one tick shows of the link.
+struct Symptoms {
+    /// By how much the lag exceeds its usual peak.
+    lag_rise: Duration,
+    /// Whether a pong has just met a queue that one block can cause.
+    has_slight_queue: bool,
+    /// Whether the viewer lags although media arrives. None does in an outage, which no switch would end.
+    is_starved: bool,
+    /// Whether it is starved, and a pong has just met a queue.
+    is_full: bool,
+    /// The rate of a full link. The bytes of a fetch count only once it is complete, so they give none.
+    capacity_kbps: Option<f64>,
+    /// The rate of the fastest recent burst, if that does not show the headroom of the current rendition.
+    tight_burst_kbps: Option<f64>,
 }
 
 /// The read-only input of one tick.
@@ -129,9 +152,11 @@ impl RateController {
             probe_id: 0,
             current: None,
             entered_at: Time::MIN,
+            postpones_rise: false,
             busy_at: Time::MIN,
             fetched_at: Time::MIN,
             probed_at: Time::MIN,
+            probed_burst_kbps: f64::INFINITY,
             raised_at: Time::MIN,
             lowered_at: Time::MIN,
             hold_duration: MIN_PROBE_INTERVAL,
@@ -140,7 +165,9 @@ impl RateController {
 
     /// Returns the highest rendition to play, and why no higher one is.
     pub fn get_ceiling(&self) -> Option<(RenditionIndex, RenditionReason)> {
-        self.ceiling.map(|ceiling| (ceiling.index, ceiling.reason))
+        let max_index =
+            (self.current.filter(|_| self.postpones_rise)).unwrap_or(RenditionIndex(u8::MAX));
+        (self.ceiling).map(|ceiling| (ceiling.index.min(max_index), ceiling.reason))
     }
 
     pub fn get_downlink_kbps(&self) -> Option<u32> {
@@ -191,69 +218,71 @@ impl RateController {
         if self.current.replace(view.current) != Some(view.current) {
             (self.entered_at, self.busy_at) = (now, now);
         }
-        let lag_rise = self.record_lag(&view);
-        let is_lagging = lag_rise > MIN_LAG_RISE || view.is_late();
-        let queue_delay = std::mem::take(&mut self.queue_delay);
-        let has_queue = queue_delay >= MIN_QUEUE_DELAY;
+        let symptoms = self.observe_link(&view);
+        self.postpones_rise = symptoms.lag_rise > LAG_PERIOD;
+        self.cancel_fall(&view);
         let round_trip = view.round_trip.unwrap_or_default();
         if let Some(probe) = self.probe.take_if(|probe| probe.has_ended(now, round_trip)) {
             self.probed_at = now;
             let next_kbps = self.apply_probe(&view, probe.compute_result()?)?;
             return Some(self.start_probe(now, next_kbps));
         }
-        let [datagram_kbps, fetch_kbps] = [&self.datagrams, &self.fetches].map(|log| {
-            if is_lagging {
-                log.get_peak_kbps(now, RATE_WINDOW)
-            } else {
-                0.0
-            }
-        });
-        // Nothing arrives in an outage or a stall of the stream, which no other rendition would end.
-        let is_starved =
-            datagram_kbps + fetch_kbps > view.get_bitrate_kbps(RenditionIndex::LOWEST) / 2.0;
-        // The queue of a probe is the probe's own.
-        let is_full =
-            is_starved && has_queue && self.probe.is_none() && now - self.probed_at > LAG_PERIOD;
-        if is_full {
+        if symptoms.is_full {
             self.busy_at = now;
-            // The bytes of a fetch count only once it is complete, so they give no rate.
-            if fetch_kbps * 2.0 < datagram_kbps {
-                self.apply_capacity(&view, datagram_kbps);
-            } else if view.may_probe()
-                && now - self.probed_at > MIN_PROBE_INTERVAL / 2
-                && self.get_index() >= view.current.max(RenditionIndex(1))
-            {
-                return Some(self.start_probe(now, view.get_bitrate_kbps(view.current)));
-            }
         }
-        if is_starved && self.is_delivery_failing(&view, is_full) {
+        if let Some(rate_kbps) = symptoms.capacity_kbps {
+            self.apply_capacity(&view, rate_kbps);
+        }
+        if symptoms.is_starved && self.is_delivery_failing(&view, symptoms.is_full) {
             let index = RenditionIndex(view.current.0.saturating_sub(1));
             self.lower_ceiling(now, index, RenditionReason::Delivery);
         }
-        if !view.may_probe() {
-            return None;
-        }
-        let is_tight = (lag_rise > MIN_LAG_RISE / 4 || queue_delay >= MIN_QUEUE_DELAY / 2)
-            && self.is_tight(&view);
-        let is_doubtful =
-            (is_tight && queue_delay >= MIN_QUEUE_DELAY / 2) || (is_starved && view.is_late());
-        if let Some(rate_kbps) = self.select_probe_rate(&view, is_starved, is_doubtful) {
+        view.round_trip?;
+        if let Some(rate_kbps) = self.select_probe_rate(&view, &symptoms) {
+            self.probed_burst_kbps = symptoms.tight_burst_kbps.unwrap_or(f64::INFINITY);
             return Some(self.start_probe(now, rate_kbps));
         }
-        let needs_ping = is_starved || (is_tight && now - self.pinged_at > LAG_PERIOD / 2);
-        needs_ping.then(|| {
+        let is_sample_due = now - self.pinged_at > LAG_PERIOD / 2;
+        (symptoms.is_starved || (symptoms.tight_burst_kbps.is_some() && is_sample_due)).then(|| {
             self.pinged_at = now;
             RateAction::SendPing
         })
     }
 
-    /// Returns whether no block has arrived fast enough to show the headroom of the current rendition.
-    fn is_tight(&self, view: &PlaybackView) -> bool {
-        let peaks = [&self.datagrams, &self.fetches]
-            .map(|log| log.get_peak_kbps(view.now, RATE_WINDOW / 5));
+    fn observe_link(&mut self, view: &PlaybackView) -> Symptoms {
+        let (now, lag_rise) = (view.now, self.record_lag(view));
+        let queue_delay = std::mem::take(&mut self.queue_delay);
+        let get_peaks =
+            |window| [&self.datagrams, &self.fetches].map(|log| log.get_peak_kbps(now, window));
+        let [datagram_kbps, fetch_kbps] = match lag_rise > MIN_LAG_RISE || view.is_late() {
+            true => get_peaks(RATE_WINDOW),
+            false => [0.0; 2],
+        };
+        let is_starved =
+            datagram_kbps + fetch_kbps > view.get_bitrate_kbps(RenditionIndex::LOWEST) / 2.0;
+        // The queue of a probe is the probe's own.
+        let is_full = is_starved
+            && queue_delay >= MIN_QUEUE_DELAY
+            && self.probe.is_none()
+            && now - self.probed_at > LAG_PERIOD;
+        // The link may have been idle before the queue formed.
+        let busy_duration = queue_delay.clamp(RATE_WINDOW / 3, RATE_WINDOW);
+        let has_slight_queue = queue_delay >= MIN_QUEUE_DELAY / 2;
         let bitrate_kbps = view.get_bitrate_kbps(view.current);
-        view.current > RenditionIndex::LOWEST
-            && (bitrate_kbps / 2.0..bitrate_kbps * MIN_HEADROOM).contains(&peaks.iter().sum())
+        let may_be_tight = view.current > RenditionIndex::LOWEST
+            && (lag_rise > MIN_LAG_RISE / 4 || has_slight_queue);
+        Symptoms {
+            lag_rise,
+            has_slight_queue,
+            is_starved,
+            is_full,
+            capacity_kbps: (is_full && fetch_kbps * 2.0 < datagram_kbps)
+                .then(|| datagram_kbps.max(get_peaks(busy_duration)[0])),
+            tight_burst_kbps: (may_be_tight.then(|| get_peaks(RATE_WINDOW / 5).iter().sum()))
+                .filter(|rate_kbps| {
+                    (bitrate_kbps / 2.0..bitrate_kbps * MIN_HEADROOM).contains(rate_kbps)
+                }),
+        }
     }
 
     /// Returns whether chunks keep missing their deadline, or are about to. Repeated datagrams can fill a link
@@ -299,14 +328,23 @@ impl RateController {
                 .lag
                 .div_duration_f64(view.play_deadline)
                 .min(LATE_RATIO);
-            let index = view.find_rendition(rate_kbps / (1.0 + 2.0 * lag_ratio));
+            let index = view.find_rendition(rate_kbps / (1.0 + 1.5 * lag_ratio));
             self.lower_ceiling(view.now, index, RenditionReason::Downlink);
-        } else if let Some(ceiling) = &mut self.ceiling
+        }
+    }
+
+    /// Keeps the current rendition if the link has shown its headroom again before the keyframe, as it does after
+    /// a burst of loss.
+    fn cancel_fall(&mut self, view: &PlaybackView) {
+        let needed_kbps = view.get_bitrate_kbps(view.current) * MIN_HEADROOM;
+        if let Some(ceiling) = &mut self.ceiling
+            && ceiling.index < view.current
             && ceiling.reason == RenditionReason::Downlink
-            && rate_kbps >= bitrate_kbps * ENTRY_HEADROOM
+            && !view.is_late()
+            && (1.0..self.datagrams.get_recent_kbps(view.now, RATE_WINDOW))
+                .contains(&(needed_kbps * PROBE_TOLERANCE))
         {
-            // The link has recovered before the keyframe.
-            ceiling.index = ceiling.index.max(view.current);
+            (ceiling.index, self.downlink_kbps) = (view.current, Some(needed_kbps));
         }
     }
 
@@ -354,37 +392,50 @@ impl RateController {
         now - self.lowered_at < self.hold_duration
     }
 
-    /// Returns the rate to test now, if any. `is_doubtful` asks whether the link carries the current rendition.
-    fn select_probe_rate(
-        &self,
-        view: &PlaybackView,
-        is_starved: bool,
-        is_doubtful: bool,
-    ) -> Option<f64> {
-        let is_late = is_starved && view.is_late();
+    /// Returns the rate to test now, if any.
+    fn select_probe_rate(&self, view: &PlaybackView, symptoms: &Symptoms) -> Option<f64> {
         let (now, index) = (view.now, self.get_index());
         let get_needed_kbps = |index| view.get_bitrate_kbps(index) * ENTRY_HEADROOM;
-        // A link that is behind a switch, or still too slow for its rendition, has no room for a probe.
-        if self.probe.is_some()
-            || self.is_held(now)
-            || index != view.current
-            || now - self.busy_at < LAG_PERIOD * (1 + u32::from(is_starved) + u32::from(is_late))
+        let idle_duration = now - self.probed_at;
+        if self.probe.is_some() || index < view.current {
+            return None;
+        }
+        // Only a probe gives the rate of a link that fetches fill.
+        if symptoms.is_full && symptoms.capacity_kbps.is_none() {
+            return (view.current > RenditionIndex::LOWEST
+                && idle_duration > MIN_PROBE_INTERVAL / 2)
+                .then(|| view.get_bitrate_kbps(view.current));
+        }
+        let is_late = symptoms.is_starved && view.is_late();
+        let recovery_duration =
+            LAG_PERIOD * (1 + u32::from(symptoms.is_starved) + u32::from(is_late));
+        if self.is_held(now)
+            || index > view.current
+            || now - self.busy_at < recovery_duration
             || get_needed_kbps(view.limit) == 0.0
         {
             return None;
         }
         let steady_duration = now - self.lowered_at.max(self.raised_at);
-        let interval = match self.downlink_kbps {
-            None => MIN_PROBE_INTERVAL,
-            Some(_) => (steady_duration / 3).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
+        let interval = (self.downlink_kbps).map_or(MIN_PROBE_INTERVAL, |_| {
+            (steady_duration / 3).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+        });
+        let burst_kbps = (symptoms.tight_burst_kbps).filter(|_| symptoms.has_slight_queue);
+        let is_doubtful = is_late || burst_kbps.is_some();
+        let interval = match burst_kbps {
+            Some(rate_kbps) if rate_kbps < self.probed_burst_kbps * CHANGED_BURST_RATIO => {
+                LAG_PERIOD
+            }
+            _ if is_doubtful => interval / 2,
+            _ => interval,
         };
-        if now - self.probed_at < if is_doubtful { interval / 2 } else { interval } {
+        if idle_duration < interval {
             None
-        } else if is_doubtful && index == view.limit {
-            Some(get_needed_kbps(view.current))
-        } else {
+        } else if index < view.limit {
             let rate_kbps = self.downlink_kbps.unwrap_or(INITIAL_DOWNLINK_KBPS);
-            (index < view.limit).then(|| rate_kbps.min(get_needed_kbps(view.limit)))
+            Some(rate_kbps.min(get_needed_kbps(view.limit)))
+        } else {
+            is_doubtful.then(|| get_needed_kbps(view.current))
         }
     }
 
@@ -398,10 +449,6 @@ impl RateController {
 impl PlaybackView<'_> {
     fn is_late(&self) -> bool {
         self.lag > self.play_deadline.mul_f64(LATE_RATIO)
-    }
-
-    fn may_probe(&self) -> bool {
-        self.round_trip.is_some()
     }
 
     /// Returns 0 in the first seconds of a stream.

@@ -85,6 +85,19 @@ fn viewer_leaves_a_rendition_that_barely_fits_although_nothing_is_late() {
 }
 
 #[test]
+fn short_loss_of_rate_between_keyframes_lowers_no_rendition() {
+    let outcome = run_viewer(2, 14_000, |time_ms| Conditions {
+        link_kbps: if (10_100..10_900).contains(&time_ms) {
+            2_000.0
+        } else {
+            7_000.0
+        },
+        ..FAST_LINK
+    });
+    assert_eq!(outcome.switches, []);
+}
+
+#[test]
 fn teammates_that_delay_within_the_deadline_lower_no_rendition() {
     let outcome = run_viewer(3, 60_000, |time_ms| Conditions {
         team_delay: millis(1_200) * u32::from(time_ms / 7_000 % 2 == 1),

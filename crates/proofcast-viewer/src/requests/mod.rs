@@ -582,7 +582,12 @@ impl RequestScheduler {
         };
         let is_switching =
             view.playout.follows_switch() && demand.precedes_bursts && demand.is_sealed;
-        policy.uses_splitter |= is_switching && !has_neighbors;
+        // Neighbors that have delivered nothing yet may be hostile, and these viewers have no time to find out.
+        let now = view.stream.now;
+        let distrusts_neighbors =
+            self.standing.is_served(now) || (is_switching && self.downlink.is_narrow(now));
+        policy.uses_splitter |= is_switching && (distrusts_neighbors || !has_neighbors);
+        policy.prefers_fallback |= distrusts_neighbors && policy.uses_splitter && !path.is_refused;
         let is_direct = path.mode == Some(DeliveryMode::Direct);
         if policy.uses_splitter && (is_switching || (is_direct && self.standing.is_cache_slow())) {
             policy.uses_cache &= path.is_refused

@@ -13,6 +13,10 @@ const PUSH_TIMEOUT: Duration = millis(600);
 /// A cache is slow if a fetch takes this part of the play deadline. One in twenty then takes three times as long.
 const SLOW_FETCH_RATIO: f64 = 0.18;
 
+/// A viewer that has had no supplier keeps its request for this long. The first ones that it gets can be hostile,
+/// and it would find that out only by missing blocks.
+const ISOLATION_DURATION: Duration = millis(20_000);
+
 /// The weight of one fetch in the mean duration.
 const GAIN: f64 = 0.25;
 
@@ -21,6 +25,9 @@ const GAIN: f64 = 0.25;
 pub(super) struct StandingRequest {
     /// The mean time that a fetch has taken, as a part of the play deadline.
     fetch_ratio: f64,
+    /// When the viewer last had a supplier, and when it last had lacked one for longer than a join takes.
+    supplied_at: Option<Time>,
+    isolated_at: Option<Time>,
     sent_at: Option<Time>,
     pushed_at: Option<Time>,
 }
@@ -59,8 +66,14 @@ impl StandingRequest {
 
     /// Returns whether to send the request now.
     pub fn poll_renewal(&mut self, now: Time, has_neighbors: bool) -> bool {
+        let supplied_at = self.supplied_at.get_or_insert(now);
+        if has_neighbors {
+            *supplied_at = now;
+        } else if now - *supplied_at > STANDING_REQUEST_LIFETIME {
+            self.isolated_at = Some(now);
+        }
         let is_due = self.is_cache_slow()
-            && !has_neighbors
+            && (!has_neighbors || self.isolated_at > Some(now - ISOLATION_DURATION))
             && self.sent_at <= Some(now - STANDING_REQUEST_LIFETIME / 4);
         if is_due {
             self.sent_at = Some(now);

@@ -73,6 +73,8 @@ impl Viewer {
                 })
                 .map(|path| path.round_trip),
         });
+        let is_overloaded = (self.rates.get_ceiling()).is_some_and(|(index, _)| index < current);
+        self.media.set_link_overloaded(is_overloaded);
         self.session.set_ceiling(self.rates.get_ceiling());
         match action {
             Some(RateAction::SendPing) => self.session.request_ping(PingUrgency::Retry),
