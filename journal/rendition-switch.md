@@ -19,6 +19,7 @@ Datagrams of the old rendition fail their MAC, because that covers the digest an
 A pong does: its block number would otherwise make the viewer accuse honest relays. That also repairs a takeover during a switch, where the standby's record can have either rendition.
 
 Down-switches have no budget, since their viewers cannot wait. Up-switches share the team's budget for moves, which therefore bounds a member that alternates.
+Members that have risen within 15 s get at most three quarters of it. A rendition opens no second team with an index that a lower one without a team needs.
 
 ## Measured
 `final.toml`, seed 1, in `sim`: 714 viewers, 135 attackers, four renditions, and every viewer at its limit. No invalid chunk was played, no number was reused, and no expulsion was missed or wrongful.
@@ -29,18 +30,4 @@ It fails on delivery, with 48% error-free seconds, for two reasons:
   `congested_link_between_core_groups_rarely_changes_the_epoch`. With 200 viewers, no attackers and the full link, it did not occur, and every television was error-free for 4 s after the warmup.
 - Cellular viewers stay at a rendition above their downlink (0.05% to 14% error-free), because nothing switches them yet.
 
-## What remains
-| Work | Where |
-|---|---|
-| **The viewer's own decision.** | `select_rendition` in the viewer's `session/rendition_switch.rs` is the only policy: take the minimum of it and an estimate's index. The inputs exist: the catalog's bitrates, `DownlinkSample`, and the playout's skips. It needs a `RenditionReason`, a first estimate in `Join`, and a probe before an up-switch. |
-| A down-switch that does not wait for a keyframe | A starved viewer may never receive the next keyframe, so its gate never closes. It must ask with `AfterFrame`, as for a stopped feed, and accept the gap. |
-| The pipeline forgets its link at a switch | `RequestScheduler` has the downlink's samples. The estimate must live outside `MediaPipeline`, or `enter_rendition` must keep it. |
-| Room | A group at `max_team_count` cannot open a team for another rendition, so a down-switch can be refused. Reserve teams, or redirect. |
-| Hostile members can use up a team's budget for up-switches | A budget for each prefix, as for joins. |
-| Shares are by team count | Between shards the uplink is not weighted by bitrate. The fallback reserves the highest rendition's rate for every member, so it refuses low viewers too early. A group's capacity counts viewers, not bits. |
-| Monitors watch the highest rendition | The others are checked only by their viewers. The monitor balance does not know renditions. |
-| A low rendition's team has weak uplinks | Nobody else relays it, so the splitter and the cache carry what its members cannot. |
-| A viewer with only a cache plays the lowest | The live document has no catalog. |
-| A stopped lowest rendition | Its viewers with that limit wait. They could exceed their limit instead. |
-| A member whose rendition leaves the ladder in mid-match gets no media | Core nodes with different `--rendition` lists are not detected. |
-| Interfaces | The C library, `lab swarm`, `lab load` and the demo know one rendition. A tab cannot change `maxRendition` while it plays, and the page has no menu. |
+[The viewer's choice of a rendition](rate-control.md) has later figures, and what remains.
