@@ -326,7 +326,8 @@ impl FallbackBudget {
 
         self.demands.retain(|_, demand| {
             demand.amount *= decay;
-            demand.amount >= 1.0 || now - demand.requested_at < WAIT_TIMEOUT
+            demand.amount >= 1.0
+                || (!demand.requester.has_udp && now - demand.requested_at < WAIT_TIMEOUT)
         });
         let (max_light_demand, flood_demand) = (self.max_light_demand, self.get_flood_demand());
         let mut heavy = Vec::new();

@@ -47,6 +47,10 @@ impl Outbox {
         self.shard_inputs.push_back(input);
     }
 
+    pub fn shard_input_count(&self) -> usize {
+        self.shard_inputs.len()
+    }
+
     pub fn send_to_sealer(&mut self, rendition: RenditionIndex, message: SubscriberMessage) {
         self.sealer_inputs
             .push_back(SealerInput::Subscriber(rendition, message));

@@ -114,6 +114,8 @@ pub struct HandshakeGate {
     newcomer_budget: PrefixBudget,
     /// Has the same rate. Probes can be spoofed, so they take no token of a handshake.
     probe_budget: PrefixBudget,
+    /// For the probes of newcomers that a full group would refuse. Their joins would tell them why.
+    surplus_budget: PrefixBudget,
     /// The probes that were invited to connect, less the connections since.
     invitation_count: f64,
     /// What the splitter's threads are estimated to carry.
@@ -150,6 +152,7 @@ impl HandshakeGate {
             priority_budgets: HashMap::new(),
             newcomer_budget: PrefixBudget::new(max_rate, max_rate),
             probe_budget: PrefixBudget::new(max_rate, max_rate),
+            surplus_budget: PrefixBudget::new(MIN_RATE, MIN_BURST),
             invitation_count: 0.0,
             cpu_rate: max_rate,
             rate: max_rate,
@@ -206,10 +209,15 @@ impl HandshakeGate {
     }
 
     /// Returns the time after which the newcomer at `address` is to probe again, unless it is to connect now.
-    pub fn answer_probe(&mut self, now: Time, address: IpAddr) -> Option<Duration> {
+    /// Without `has_slot`, the group has no room for it.
+    pub fn answer_probe(&mut self, now: Time, address: IpAddr, has_slot: bool) -> Option<Duration> {
         // With more open invitations than a burst and a round trip explain, spoofed probes are taking the budget.
         let is_spoofed = self.invitation_count > self.get_capacity() * 2.0;
-        match self.probe_budget.take_token(now, address) {
+        let surplus_result = match has_slot {
+            true => Ok(()),
+            false => self.surplus_budget.take_token(now, address),
+        };
+        match surplus_result.and_then(|()| self.probe_budget.take_token(now, address)) {
             Err(attempt_count) if !is_spoofed => Some(self.schedule_retry(now, attempt_count)),
             _ => {
                 self.invitation_count += 1.0;

@@ -111,16 +111,25 @@ impl JoinProcessor {
                 addresses.truncate(ProbeVerdict::MAX_ADDRESS_COUNT);
                 return ProbeVerdict::Redirect(addresses);
             }
-            (self.gate.answer_probe(now, source.ip())).map_or(ProbeVerdict::Connect, |delay| {
-                self.count_refusal(Refusal::Overloaded);
-                ProbeVerdict::Retry {
-                    after_ms: u16::try_from(delay.as_millis()).unwrap_or(u16::MAX),
-                }
-            })
+            let prefix = super::get_address_prefix(source.ip());
+            let has_slot = conditions.has_vacancy
+                || (membership
+                    .placement()
+                    .select_evicted_member(membership.members(), Some(prefix)))
+                .is_some();
+            (self.gate.answer_probe(now, source.ip(), has_slot)).map_or(
+                ProbeVerdict::Connect,
+                |delay| {
+                    self.count_refusal(Refusal::Overloaded);
+                    ProbeVerdict::Retry {
+                        after_ms: u16::try_from(delay.as_millis()).unwrap_or(u16::MAX),
+                    }
+                },
+            )
         });
         // The check for crashed members then runs during the handshake.
         if request.group_key.is_some()
-            && verdict == ProbeVerdict::Connect
+            && !matches!(verdict, ProbeVerdict::Redirect(_))
             && !conditions.has_vacancy
         {
             let teams = membership.members().teams();

@@ -18,6 +18,7 @@ mod queue_detector;
 mod renditions;
 mod session;
 mod session_table;
+mod status;
 mod takeover;
 mod team_table;
 mod transmitter;
@@ -29,8 +30,8 @@ use std::time::Duration;
 
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket};
 use proofcast_proto::wire::{
-    BlockSignal, Datagram, DeliveryMode, JoinProbe, MemberMessage, Message, Notice, Origin,
-    Refusal, Signal, SplitterMessage, encode_message,
+    BlockSignal, Datagram, JoinProbe, MemberMessage, Message, Notice, Origin, Refusal, Signal,
+    SplitterMessage, encode_message,
 };
 use proofcast_proto::{
     ConnectionId, DatagramOutcome, MAX_RENDITION_COUNT, PeerId, PerRendition, Revocation,
@@ -54,9 +55,7 @@ use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
 use crate::load_budget::LoadBudget;
-use crate::message::{
-    MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus, TeamEntry,
-};
+use crate::message::{MemberInput, Report, ShardCounters, ShardInput, ShardOutput, TeamEntry};
 use crate::record::Location;
 use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
 use crate::tick::{TICK_INTERVAL, was_paused};
@@ -107,6 +106,8 @@ pub struct Shard {
     member_heard_at: Option<Time>,
     followers: FollowerCounter,
     counters: ShardCounters,
+    /// As of the last report of the figures.
+    fed_counts: Vec<usize>,
     outputs: VecDeque<ShardOutput>,
 }
 
@@ -121,6 +122,7 @@ pub struct MemberTransfer {
 enum Timer {
     Tick,
     StallCheck,
+    Figures,
 }
 
 /// How a datagram arrived.
@@ -149,6 +151,7 @@ impl Shard {
         let mut timers = TimerTable::default();
         timers.set_deadline(Timer::Tick, now);
         timers.set_deadline(Timer::StallCheck, now);
+        timers.set_deadline(Timer::Figures, now);
         Self {
             stream: config.stream,
             pings: PingResponder::new(config),
@@ -180,6 +183,7 @@ impl Shard {
             member_heard_at: None,
             followers: FollowerCounter::default(),
             counters: ShardCounters::default(),
+            fed_counts: Vec::new(),
             outputs: VecDeque::new(),
         }
     }
@@ -312,7 +316,7 @@ impl Shard {
             self.send_segments(now);
         }
         self.update_link(now);
-        self.report_status();
+        self.report_tick(now);
     }
 
     /// A shard without teams needs no tick.
@@ -333,41 +337,6 @@ impl Shard {
 
     pub fn poll_output(&mut self) -> Option<ShardOutput> {
         self.outputs.pop_front()
-    }
-
-    pub fn get_status(&self) -> ShardStatus {
-        let mut teams = Vec::from_iter(self.members.teams.iter().map(|team| team.get_summary()));
-        for team_index in self.fallback.budget().list_fed_members() {
-            if let Some(team) = teams
-                .get_mut(self.members.teams.get_local_index(team_index))
-                .filter(|team| team.status.mode != DeliveryMode::Direct)
-            {
-                team.status.direct_count += 1;
-            }
-        }
-        ShardStatus {
-            teams,
-            member_heard_at: self.member_heard_at,
-            follower_count: self.followers.count_followers(),
-            spare_load: self.get_spare_load(),
-            deliveries: (self.transmitter)
-                .add_sent_bytes(self.pings.playback_ledger().deliveries().clone()),
-            counters: ShardCounters {
-                repair_chunk_count: self.fallback.budget().granted_chunk_count(),
-                fallback_chunk_count: self.direct_chunk_count,
-                dropped_fallback_chunk_count: self.fallback.budget().refused_chunk_count(),
-                sent_datagram_byte_count: self.transmitter.egress.datagram_byte_count(),
-                sent_control_byte_count: self.transmitter.egress.control_byte_count(),
-                ..self.counters
-            },
-        }
-    }
-
-    fn report_status(&mut self) {
-        self.outputs
-            .push_back(ShardOutput::Status(Box::new(self.get_status())));
-        self.pings.playback_ledger_mut().clear_deliveries();
-        self.transmitter.clear_sent_bytes();
     }
 
     fn handle_member_input(&mut self, now: Time, id: SessionId, input: MemberInput) {

@@ -197,7 +197,9 @@ fn probes_of_a_wave_are_refused_and_spoofed_ones_lock_nobody_out() {
             gate.handle_tick(now, load);
             for index in 0..10 {
                 let request = create_request(tick * 10 + index, None);
-                let is_invited = gate.answer_probe(now, request.address.unwrap()).is_none();
+                let is_invited = gate
+                    .answer_probe(now, request.address.unwrap(), true)
+                    .is_none();
                 // Among spoofed probes, one in a hundred is an honest viewer's.
                 if is_invited && (!is_spoofed || (tick % 10, index) == (0, 9)) {
                     invited_count += 1;
@@ -209,4 +211,20 @@ fn probes_of_a_wave_are_refused_and_spoofed_ones_lock_nobody_out() {
         assert!(expected.contains(&granted_count), "{granted_count}");
         assert!(invited_count <= granted_count * 11 / 10, "{invited_count}");
     }
+}
+
+#[test]
+fn full_group_invites_two_newcomers_a_second_and_any_that_has_a_slot() {
+    let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
+    let mut invited_counts = [0; 2];
+    for (tick, now) in (0..).zip(list_ticks(0..10)) {
+        gate.handle_tick(now, IDLE_LOAD);
+        for has_slot in [false, true] {
+            let address = create_request(tick, None).address.unwrap();
+            let is_invited = gate.answer_probe(now, address, has_slot).is_none();
+            invited_counts[usize::from(has_slot)] += u32::from(is_invited);
+        }
+    }
+    assert!((15..=28).contains(&invited_counts[0]), "{invited_counts:?}");
+    assert_eq!(invited_counts[1], 1_000);
 }

@@ -21,6 +21,11 @@ use crate::tick::VISITS_PER_TEAM_AND_TICK;
 /// Each move costs a whole roster. Beyond this count the visits slow down.
 const MAX_MOVES_PER_TICK: usize = 200;
 
+/// Beyond this count in one tick, the visits continue only while one in `MAX_VISITS_PER_ACTION` has an effect.
+/// A group of 200,000 in which nothing changes is then visited every 4 s, for an eighth of the CPU.
+const MAX_IDLE_VISIT_COUNT: usize = 400;
+const MAX_VISITS_PER_ACTION: usize = 8;
+
 /// A draining team loses this share of its members on each round of visits, so the other groups'
 /// teams grow gradually. Those groups see at most 2,000 joins a second.
 const DRAIN_PROBABILITY: f64 = 0.1;
@@ -55,7 +60,7 @@ impl Membership {
         self.resize_teams(outbox);
         let is_draining = input.directory.is_evacuating(now) && !input.match_state.has_ended;
         let mut move_count = self.compact_ordinals(now, outbox);
-        let mut redirect_count = 0;
+        let (mut redirect_count, first_input_count) = (0, outbox.shard_input_count());
         for round in 0..VISITS_PER_TEAM_AND_TICK {
             for team_index in 0..self.members.teams().len() {
                 if round >= self.members.teams()[team_index].slot_count() {
@@ -106,7 +111,11 @@ impl Membership {
                     redirect_count += 1;
                 }
             }
-            if move_count >= MAX_MOVES_PER_TICK {
+            let visit_count = (round + 1) * self.members.teams().len();
+            let action_count = outbox.shard_input_count() - first_input_count;
+            if move_count >= MAX_MOVES_PER_TICK
+                || visit_count >= MAX_IDLE_VISIT_COUNT.max(action_count * MAX_VISITS_PER_ACTION)
+            {
                 break;
             }
         }
