@@ -1,7 +1,5 @@
 //! Reliable, ordered and encrypted messages over a session's authenticated datagrams.
 
-use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use litemap::LiteMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -9,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::keys::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::{Time, TimerTable, millis};
 
 /// With its headers, a segment fits the minimum IPv6 MTU.
@@ -145,18 +144,15 @@ impl ControlKey {
     /// Decrypts the other end's message whose length prefix is at `offset` of the stream `id`.
     pub fn decrypt_message(&self, id: ControlStreamId, offset: u64, bytes: &[u8]) -> Option<Bytes> {
         let nonce = create_nonce(id, !self.is_splitter, offset);
-        Some(
-            ChaCha20Poly1305::new(&self.secret.into())
-                .decrypt(&nonce, bytes)
-                .ok()?
-                .into(),
-        )
+        decrypt_bytes(&self.secret, nonce, bytes)
     }
 
     fn encrypt_message(&self, id: ControlStreamId, offset: u64, message: &[u8]) -> Vec<u8> {
-        ChaCha20Poly1305::new(&self.secret.into())
-            .encrypt(&create_nonce(id, self.is_splitter, offset), message)
-            .expect("a message is below the cipher's limit of 256 GiB")
+        encrypt_bytes(
+            &self.secret,
+            create_nonce(id, self.is_splitter, offset),
+            message,
+        )
     }
 }
 
@@ -441,12 +437,12 @@ impl ReceiveBuffer {
 }
 
 /// Five bytes of offset cover a terabyte, which no stream reaches at a member's message budget.
-fn create_nonce(id: ControlStreamId, is_from_splitter: bool, offset: u64) -> Nonce {
+fn create_nonce(id: ControlStreamId, is_from_splitter: bool, offset: u64) -> [u8; 12] {
     let mut nonce = [0; 12];
     nonce[..6].copy_from_slice(&id.0);
     nonce[6] = is_from_splitter.into();
     nonce[7..].copy_from_slice(&offset.to_be_bytes()[3..]);
-    nonce.into()
+    nonce
 }
 
 #[cfg(test)]
