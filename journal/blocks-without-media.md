@@ -20,4 +20,6 @@ Only core nodes may omit media. An edge could otherwise hold up a node's log.
 Its takeover still misses 44,775 pairs of viewer and chunk, which the error-free seconds leave out: the successor has 2.5 streams for the announcements and the backlog.
 What remains of a block is its chunk signatures, its manifest, the history and the live document, about 0.15 streams (computed).
 
+`small_team_plays_through_a_partition_on_under_4_streams_of_uplink` stays an expected failure. The copy is not its cause: the worst viewer gets 77%, and 75% without any standby.
+
 **Cost.** If the standby's feed fails in the round trip before the sealer's crash, the standby lacks a block that some viewers have. A feed that lags by over 50 ms saves nothing.

@@ -64,7 +64,7 @@ After the election, 16 of the seeds 0 to 599 of `run_random_takeovers` rewound a
 The viewer's fixes leave 2 of 600, and the sealer's then none. Viewers play 2.4% fewer packets in these runs.
 Counting the skipped packets in the sealer's history fixed neither of its seeds, because the feeds' own outages hide the count.
 
-Further seeds showed four more causes. In each, a lagging copy delivered media that lay in a gap.
+Further seeds showed five more causes. In each, a lagging copy delivered media that lay in a gap.
 
 | Cause | Seeds | Fix |
 |---|---|---|
@@ -72,6 +72,10 @@ Further seeds showed four more causes. In each, a lagging copy delivered media t
 | The timeline followed a leading feed through an outage, which changed the own feed's skew | 2382 | The same. |
 | The viewer had skipped 1,250 packets in a search, and forgot them | 2021 | Skipped packets enter its history. |
 | An epoch's positions jumped, and nothing contradicted them | 2914 | A jump starts the search for a gap's end. |
+| A viewer joined just after an outage of its sealer's feed, and then moved to a copy that lagged by 2.2 s | `partition` 810021 | An outage in the signed history counts as a gap for 9 s, unless the new epoch has a later sample. |
+
+I first let a viewer wait whenever the new epoch's history lacked its last played packets. A viewer that has played one block has no such sample, so 4 of 150 `feed-partition` schedules stalled for 5 s.
+The simulator's streams without a ladder have no timestamps, so its campaigns test these rules and not those for real encoders.
 
 The searches are also bounded. A copy that lags by more than a search lasts can still repeat media, as can one that fills a short loss of a multiple of 16 packets.
 

@@ -23,6 +23,7 @@ Both sides play throughout, so a longer split costs only the second timeline.
 ## Wrong guesses
 - I applied the trial within a group too. Its splitters merge at once, so the viewers that moved waited 2 s for the merged epoch, and a quarter of the `feed-partition` schedules failed. The tests did not show it.
 - The stronger sealer still began an epoch 80 ms after each takeover. The new sealer had no block yet, and so reported itself as stuck on its own epoch.
+- A sealer without media passes no trial, because any stream is better than none. So a core group without a feed still alternated: 4, 12 and 18 role events on three seeds. It now waits as long as a trial before a relapse.
 
 ## Left
 While two sealers run, a viewer that moves to the lower epoch makes that sealer begin a higher one. With teams spread over both regions, the first 40 s of `final.toml` had 12 epochs, and fibre and cable viewers

@@ -375,6 +375,10 @@ impl Candidate {
             true => HEARTBEAT_TIMEOUT,
             false => BLOCK_TIMEOUT,
         };
+        // Without a feed it would yield again at once, so a relapse needs a silence as long as a trial.
+        let has_no_feed = local.feed_rank == FeedRank::NoFeed || !local.has_media;
+        let holddown =
+            self.damper.trial_duration() * u32::from(has_no_feed && self.damper.is_relapse(now));
         let own_rank = self.create_candidacy(local).get_rank();
         let best_successor = self.table.list_successors(now).min();
         let prefers_successor = self.is_single_group
@@ -393,10 +397,10 @@ impl Candidate {
                         && assignment.successor == Some(self.id)
                         && Some(report.epoch) >= self.newest_block.map(BlockId::epoch)
                 }),
-            is_sealer_silent: sign_at.is_none_or(|time| now - time >= timeout)
+            is_sealer_silent: sign_at.is_none_or(|time| now - time >= timeout + holddown)
                 || self
                     .unserved_since
-                    .is_some_and(|since| now - since >= DISCOVERY_TIMEOUT),
+                    .is_some_and(|since| now - since >= DISCOVERY_TIMEOUT + holddown),
             is_stream_requested: self.is_active
                 || (self.is_serving && local.has_media)
                 || self.table.is_stream_requested(now, !local.has_media),

@@ -24,16 +24,22 @@ impl FlapDamper {
         self.trial_duration
     }
 
+    /// Returns whether a takeover at `now` would be a relapse.
+    pub fn is_relapse(&self, now: Time) -> bool {
+        self.yielded_at > Some(now - TRIAL_DURATIONS.end)
+    }
+
     pub fn record_yield(&mut self, now: Time) {
         self.yielded_at = Some(now);
     }
 
     pub fn record_takeover(&mut self, now: Time) {
         let Range { start, end } = TRIAL_DURATIONS;
-        self.trial_duration = match self.yielded_at.take() > Some(now - end) {
+        self.trial_duration = match self.is_relapse(now) {
             true => end.min(self.trial_duration * RELAPSE_FACTOR),
             false => start,
         };
+        self.yielded_at = None;
     }
 }
 

@@ -490,3 +490,34 @@ impl ScheduleBuilder {
 fn convert_names(names: &[&str]) -> Vec<String> {
     names.iter().map(|name| (*name).to_owned()).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroUsize;
+
+    use crate::campaign::run_campaign;
+
+    /// Viewers join just after an outage of their sealer's feed, and then move to a copy that lags by 2.2 s.
+    #[test]
+    fn new_viewer_repeats_nothing_from_an_outage_before_its_join() {
+        let summary = run_campaign(
+            super::create_partition_scenario,
+            810_021..810_022,
+            NonZeroUsize::MIN,
+            |_| {},
+        );
+        assert_eq!(summary.failures, []);
+    }
+
+    /// A minority returns to its group's sealer at a heal.
+    #[test]
+    fn sealers_of_one_group_merge_without_a_stall() {
+        let summary = run_campaign(
+            super::create_feed_partition_scenario,
+            3..4,
+            NonZeroUsize::MIN,
+            |_| {},
+        );
+        assert_eq!(summary.failures, []);
+    }
+}

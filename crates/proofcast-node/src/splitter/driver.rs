@@ -421,6 +421,13 @@ impl SplitterDriver {
                     "this node serves nothing, because only one of it and the sealer has [tickets]; give every node the same table"
                 );
             }
+            if status.subscription.has_ladder_mismatch
+                && !self.status.borrow().subscription.has_ladder_mismatch
+            {
+                tracing::error!(
+                    "the sealer lists other renditions, and so does not use this node's feeds; give every core node the same --rendition list"
+                );
+            }
             if let Some(warning) = self
                 .expiry_warnings
                 .poll_warning(status.get_own_state().certificate_remaining_s)

@@ -309,7 +309,13 @@ impl SourceHistory {
 
     /// Returns whether both histories have a sampled payload, even one from before an outage.
     pub fn shares_payload_with(&self, other: &Self) -> bool {
-        self.payloads.shares_sample_with(&other.payloads)
+        self.payloads.shares_sample_with(&other.payloads, i64::MIN)
+    }
+
+    /// Returns the count of packets since the last outage, unless `offered` is known to have passed that.
+    pub fn count_packets_since_outage(&self, offered: &Self) -> Option<u64> {
+        let index = self.payloads.find_unshared_outage(&offered.payloads)?;
+        Some(self.end_index.abs_diff(index))
     }
 
     /// Orders the packet of `offered` that has `index` by the count of packets since the newest

@@ -64,6 +64,11 @@ impl PayloadSamples {
         self.outage_index = Some(index);
     }
 
+    /// Returns the index after the last outage, unless `other` shares a sample from there on.
+    pub fn find_unshared_outage(&self, other: &Self) -> Option<i64> {
+        (self.outage_index).filter(|index| !self.shares_sample_with(other, *index))
+    }
+
     pub fn shift_indices(&mut self, offset: i64) {
         let indices = self
             .samples
@@ -110,8 +115,8 @@ impl PayloadSamples {
             .find_map(|sample| Some((*indices.get(&sample.fingerprint)?)? - sample.index?))
     }
 
-    pub fn shares_sample_with(&self, other: &Self) -> bool {
-        let unique = self.samples.iter().filter(|sample| sample.index.is_some());
+    pub fn shares_sample_with(&self, other: &Self, min_index: i64) -> bool {
+        let unique = (self.samples.iter()).filter(|sample| sample.index >= Some(min_index));
         let fingerprints: HashSet<_> = unique.map(|sample| sample.fingerprint).collect();
         (other.samples.iter()).any(|sample| fingerprints.contains(&sample.fingerprint))
     }

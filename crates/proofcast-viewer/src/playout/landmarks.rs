@@ -74,6 +74,19 @@ impl Landmarks {
         self.played_duration < RETENTION
     }
 
+    /// Returns whether the point `size` bytes before the end precedes the first landmark, and a lagging
+    /// copy may at `time` not have reached it. The played bytes give the stream's rate.
+    pub fn is_recent_before_start(&self, size: u64, time: Time) -> bool {
+        let Some(first) = self.history.back() else {
+            return false;
+        };
+        let played_size = self.end_position.saturating_sub(first.position).max(1);
+        let played_duration = self.played_duration - first.played_duration + MAX_BLOCK_SPAN / 2;
+        let age_s = played_duration.as_secs_f64() * size as f64 / played_size as f64;
+        size >= played_size
+            && age_s + (time - self.end_sealed_at).as_secs_f64() < MAX_REPEAT_DURATION.as_secs_f64()
+    }
+
     /// Yields the landmarks, newest first.
     pub fn list_packets(&self) -> impl Iterator<Item = &PlayedPacket> {
         self.history.iter()

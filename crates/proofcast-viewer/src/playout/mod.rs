@@ -438,7 +438,17 @@ impl Playout {
             .map(|(_, bytes)| bytes.len() as u64)
             .sum::<u64>();
         let may_lie_between_landmarks = self.epoch_entry.unmatched_size < MIN_LANDMARK_DISTANCE * 2;
-        let may_precede_join = match self.sources.order_payload(self.block.epoch(), start) {
+        // No landmark marks an outage just before the join, and no count of packets spans it.
+        let may_fill_outage = (self.sources.measure_size_since_outage(self.block.epoch()))
+            .is_some_and(|size| {
+                self.landmarks
+                    .is_recent_before_start(size, block.get_produced_at())
+            });
+        let order = match may_fill_outage {
+            true => SourceOrder::Earlier,
+            false => self.sources.order_payload(self.block.epoch(), start),
+        };
+        let may_precede_join = match order {
             SourceOrder::Earlier => {
                 (self.position, self.epoch_entry.is_lagging) = (None, true);
                 true

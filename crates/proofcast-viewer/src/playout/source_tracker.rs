@@ -141,6 +141,12 @@ impl SourceTracker {
             })
     }
 
+    /// Returns the bytes since the played source's last outage, if `epoch` may still deliver what that has lost.
+    pub fn measure_size_since_outage(&self, epoch: Epoch) -> Option<u64> {
+        let count = (self.played).count_packets_since_outage(&self.find_offer(epoch)?.history)?;
+        Some(count.saturating_mul(PACKET_SIZE as u64))
+    }
+
     fn find_offer(&self, epoch: Epoch) -> Option<&Offer> {
         self.offers.iter().find(|offer| offer.epoch == epoch)
     }
