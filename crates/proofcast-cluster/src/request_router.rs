@@ -75,3 +75,29 @@ impl RequestRouter {
         self.take_request(*id, request.upstream_index)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_whose_requests_are_answered_at_once_is_still_limited_and_limits_no_other() {
+        let mut router = RequestRouter::default();
+        let mut count_requests = |node_index| {
+            let requester = Requester {
+                node_index,
+                rendition: RenditionIndex::LOWEST,
+                id: RequestId::default(),
+            };
+            let answers = (0..10_000).filter_map(|_| {
+                let id = router.insert_request(Time::ZERO, requester, None)?;
+                router.take_request(id, None)
+            });
+            answers.count()
+        };
+        assert_eq!(
+            [Some(1), Some(1), Some(2)].map(&mut count_requests),
+            [4_096, 0, 4_096]
+        );
+    }
+}

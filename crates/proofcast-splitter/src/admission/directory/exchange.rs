@@ -411,3 +411,7 @@ fn send_message(
         outbox.send_envelope(node_index, envelope.clone());
     }
 }
+
+#[cfg(test)]
+#[path = "exchange_tests.rs"]
+mod tests;
