@@ -310,9 +310,7 @@ fn every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold() {
     assert_every_viewer_is_on_time("independent/few_open_nats", &overrides);
 }
 
-/// A regression since 0.2.0: journal/pushes-along-neighbor-edges.md.
 #[test]
-#[should_panic(expected = "startup_latency_p95_ms is")]
 fn newcomers_start_within_1500_ms_when_a_bounded_team_fills_in_3_s() {
     let report = run_scenario(&load_plan("limits/kickoff", &[]), NonZeroUsize::MIN, |_| {});
     let latency_ms = report.metrics[&Metric::StartupLatencyP95Ms];

@@ -12,6 +12,7 @@ mod feed_faults;
 mod forgery;
 mod group_selection;
 mod hostile_gateway;
+mod join_probes;
 mod known_faults;
 mod ladder;
 mod leadership;

@@ -623,6 +623,9 @@ impl Network {
         {
             self.deliver_datagram(source, destination, bytes);
         }
+        if proofcast_proto::wire::JoinProbe::parse(bytes).is_some() {
+            self.deliver_datagram(source, destination, bytes);
+        }
         // A viewer that a test gave an oversized turn relays an oversized datagram.
         let Ok(Datagram { message, .. }) = Datagram::parse(self.stream, bytes) else {
             return;

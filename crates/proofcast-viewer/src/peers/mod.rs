@@ -219,8 +219,11 @@ impl PeerTable {
     }
 
     /// Returns whether most teammates have had the time to answer, so their hellos do not disturb a calibration.
+    /// Until that ends the viewer is a slow supplier, which in a wave of joins most members are.
     pub fn can_calibrate(&self, now: Time) -> bool {
-        self.is_settled(now + SETTLING_TIME / 2) && !self.reachable_slots.is_empty()
+        let delay = (SETTLING_TIME * self.peer_count as u32 / 1_000)
+            .clamp(SETTLING_TIME / 10, SETTLING_TIME / 2);
+        self.is_settled(now + SETTLING_TIME - delay) && !self.reachable_slots.is_empty()
     }
 
     /// Returns whether every reachable teammate has had `SETTLING_TIME` to answer.
