@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
+use litemap::LiteMap;
 use proofcast_proto::wire::{BlockSignal, Signal};
 use proofcast_proto::{BlockId, ContentSet, Slot, Time, millis};
 
@@ -23,7 +24,7 @@ pub(crate) struct AvailabilityTable {
 pub(crate) struct BlockAvailability {
     /// When a neighbor first offered a part of the block.
     first_offered_at: Option<Time>,
-    neighbors: BTreeMap<Slot, NeighborState>,
+    neighbors: LiteMap<Slot, NeighborState>,
     /// Includes every content that would be news to a neighbor that needs an announcement.
     awaited: ContentSet,
 }
@@ -140,7 +141,7 @@ impl AvailabilityTable {
     fn get_or_insert_block(&mut self, id: BlockId) -> &mut BlockAvailability {
         self.blocks.entry(id).or_insert_with(|| BlockAvailability {
             first_offered_at: None,
-            neighbors: BTreeMap::new(),
+            neighbors: LiteMap::new(),
             awaited: ContentSet::EMPTY,
         })
     }

@@ -1,7 +1,5 @@
 //! The URL paths under a cache's base URL.
 
-use data_encoding::HEXLOWER;
-
 use crate::{BlockId, Epoch, MAX_RENDITION_COUNT, RenditionIndex, StreamId};
 
 /// The prefix of the stream ID in a path. It only keeps cache keys apart: signatures cover the whole ID.
@@ -73,6 +71,6 @@ impl CachePath {
 
     /// Returns the first segment of every path of `stream`.
     pub fn format_prefix(stream: StreamId) -> String {
-        HEXLOWER.encode(&stream.to_bytes()[..STREAM_PREFIX_SIZE])
+        hex::encode(&stream.to_bytes()[..STREAM_PREFIX_SIZE])
     }
 }

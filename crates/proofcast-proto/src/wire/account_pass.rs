@@ -1,7 +1,7 @@
 //! What a viewer shows an edge in place of its ticket. Whoever sees an ordinary ticket can join with it, forge,
 //! and so have its account banned. A pass is of use only to the identity that it names.
 
-use data_encoding::BASE64URL_NOPAD;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Domain;
@@ -62,7 +62,7 @@ impl AccountPass {
 /// Returns whether the claim `proofcast_peer_id` of `ticket` names `peer_id`, so that it needs no pass.
 pub fn is_ticket_bound(ticket: &str, peer_id: PeerId) -> bool {
     let claims =
-        (ticket.split('.').nth(1)).and_then(|text| BASE64URL_NOPAD.decode(text.as_bytes()).ok());
+        (ticket.split('.').nth(1)).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
     claims.is_some_and(|mut claims| {
         claims.retain(|byte| !byte.is_ascii_whitespace());
         let claim = format!("\"proofcast_peer_id\":\"{peer_id}\"");
@@ -133,7 +133,7 @@ mod tests {
                 false,
             ),
         ] {
-            let ticket = format!("e30.{}.AA", BASE64URL_NOPAD.encode(claims.as_bytes()));
+            let ticket = format!("e30.{}.AA", BASE64_URL_SAFE_NO_PAD.encode(&claims));
             assert_eq!(is_ticket_bound(&ticket, own), expected, "{claims}");
         }
         assert!(!is_ticket_bound("opaque", own));

@@ -1,9 +1,10 @@
 //! The requests that await their replies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
 
 use super::sources::Source;
@@ -23,7 +24,7 @@ pub(super) struct BlockRequests {
     /// The sources that have refused, and when each may be asked again.
     retry_times: Vec<(Source, Time)>,
     /// The neighbors that have left a request unanswered.
-    excluded_sources: BTreeSet<Source>,
+    excluded_sources: LiteMap<Source, ()>,
     /// When neighbors were last asked to announce the block.
     polled_at: Option<Time>,
 }
@@ -103,13 +104,16 @@ impl BlockRequests {
             .retry_times
             .iter()
             .find(|(other, _)| *other == source.get_sender());
-        (self.excluded_sources.contains(&source).then_some(Time::MAX))
-            .or(retry_time.map(|(_, time)| *time))
+        (self
+            .excluded_sources
+            .contains_key(&source)
+            .then_some(Time::MAX))
+        .or(retry_time.map(|(_, time)| *time))
     }
 
     pub fn exclude_source(&mut self, source: Source) {
         self.expire_requests(|request| request.source == source);
-        self.excluded_sources.insert(source);
+        self.excluded_sources.insert(source, ());
     }
 
     /// Returns whether a connection or the cache may still deliver a request that has timed out.

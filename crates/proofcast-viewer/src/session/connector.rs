@@ -1,6 +1,6 @@
 //! Finds a splitter that admits the viewer. The old connection stays up until a new one is welcomed.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 
 use super::paths::{MAX_TAKEOVER_DELAY, SplitterPaths};
 use crate::api::ViewerEvent;
+use litemap::LiteMap;
 use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, ProbeVerdict, Refusal};
 use proofcast_proto::{Backoff, ConnectionId, Time, millis};
 
@@ -64,12 +65,12 @@ pub(super) struct Connector {
     link_addresses: Vec<SocketAddr>,
     other_group_addresses: Vec<SocketAddr>,
     /// The link addresses at which a connection has failed to open.
-    failed_addresses: BTreeSet<SocketAddr>,
+    failed_addresses: LiteMap<SocketAddr, ()>,
     /// Whether UDP has failed over IPv4 and over IPv6, in that order.
     is_udp_blocked: [bool; 2],
     current: Option<Connection>,
     /// When each join without an answer was sent. Any of them may yet replace the session.
-    unanswered_joins: BTreeMap<ConnectionId, Time>,
+    unanswered_joins: LiteMap<ConnectionId, Time>,
     search: Option<Search>,
     /// Whether the viewer has UDP and has never been admitted, so that a probe precedes a connection.
     may_probe: bool,
@@ -116,9 +117,9 @@ struct Search {
     /// Each round that a refusal has ended makes the later ones start one address further.
     refused_round_count: usize,
     /// From when each address counts as having failed the viewer.
-    failure_times: BTreeMap<SocketAddr, Time>,
+    failure_times: LiteMap<SocketAddr, Time>,
     /// Of the addresses that are overloaded, or redirect to one that is.
-    backoffs: BTreeMap<SocketAddr, Backoff>,
+    backoffs: LiteMap<SocketAddr, Backoff>,
     /// Those whose attempts have stalled since the last timeout.
     silent_addresses: Vec<SocketAddr>,
     has_met_overload: bool,
@@ -135,10 +136,10 @@ impl Connector {
         let mut connector = Self {
             link_addresses,
             other_group_addresses: Vec::new(),
-            failed_addresses: BTreeSet::new(),
+            failed_addresses: LiteMap::new(),
             is_udp_blocked: [false; 2],
             current: None,
-            unanswered_joins: BTreeMap::new(),
+            unanswered_joins: LiteMap::new(),
             search: None,
             may_probe: false,
             has_probed: false,
@@ -192,7 +193,7 @@ impl Connector {
     }
 
     pub fn has_every_address_failed(&self) -> bool {
-        (self.link_addresses.iter()).all(|address| self.failed_addresses.contains(address))
+        (self.link_addresses.iter()).all(|address| self.failed_addresses.contains_key(address))
     }
 
     /// Notes that the current connection's address passes no UDP. A firewall often treats the two
@@ -316,11 +317,9 @@ impl Connector {
             search.is_urgent = false;
             search.retry_delay = MIN_RETRY_DELAY;
             search.own_addresses = own_addresses.collect();
-            let failures = search
-                .preferred_addresses
-                .iter()
-                .map(|address| (*address, now));
-            search.failure_times.extend(failures);
+            for address in &search.preferred_addresses {
+                search.failure_times.insert(*address, now);
+            }
             let mut round = search.create_round(&self.other_group_addresses, &self.link_addresses);
             round.retain(|address| !search.preferred_addresses.contains(address));
             search.extend_round(now, round);
@@ -341,7 +340,7 @@ impl Connector {
                 .filter(|address| !known_addresses.contains(address));
             search.extend_round(now + ATTEMPT_INTERVAL, new_addresses.copied().collect());
         }
-        (self.failed_addresses).retain(|address| addresses.contains(address));
+        (self.failed_addresses).retain(|address, ()| addresses.contains(address));
         self.link_addresses = addresses;
         (self.link_addresses)
             .sort_by_key(|address| self.is_udp_blocked[usize::from(address.is_ipv6())]);
@@ -527,7 +526,7 @@ impl Connector {
                 .last()
         {
             if !attempt.is_joining && self.link_addresses.contains(&attempt.address) {
-                self.failed_addresses.insert(attempt.address);
+                self.failed_addresses.insert(attempt.address, ());
             }
             if !attempt.is_joining && now - attempt.started_at >= JOIN_TIMEOUT {
                 search.silent_addresses.push(attempt.address);
@@ -657,12 +656,12 @@ impl Search {
             .chain(link_addresses)
             .chain(&self.own_addresses)
             .filter(|_| self.is_wide);
-        let mut seen_addresses = BTreeSet::new();
+        let mut seen_addresses = LiteMap::new_vec();
         let mut round: VecDeque<_> = (self.preferred_addresses.iter())
             .chain(&self.host_addresses)
             .chain(fallback_addresses)
             .copied()
-            .filter(|address| seen_addresses.insert(*address))
+            .filter(|address| seen_addresses.insert(*address, ()).is_none())
             .collect();
         round.rotate_left(self.refused_round_count % round.len().max(1));
         round

@@ -45,12 +45,16 @@ impl SplitterSession {
 
     /// Precedes [`Self::handle_opened`].
     pub fn record_edge_key(&mut self, connection: ConnectionId) {
-        self.ticket_renewal.edge_connections.insert(connection);
+        self.ticket_renewal.edge_connections.insert(connection, ());
     }
 
     /// Sends a join on `connection`, unless the search no longer needs it.
     pub fn handle_opened(&mut self, now: Time, connection: ConnectionId, mut resume: ResumeState) {
-        let is_edge = self.ticket_renewal.edge_connections.remove(&connection);
+        let is_edge = self
+            .ticket_renewal
+            .edge_connections
+            .remove(&connection)
+            .is_some();
         if self.media_connections.handle_opened(connection)
             || !self.connector.handle_opened(now, connection)
         {

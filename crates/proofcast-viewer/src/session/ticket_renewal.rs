@@ -1,8 +1,8 @@
 //! Keeps a viewer whose ticket has expired admissible: by a waiting pass, or by waiting for a new ticket.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::wire::{AccountPass, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{ConnectionId, Time, millis};
 
@@ -17,7 +17,7 @@ pub(super) struct TicketRenewal {
     waiting_pass: Option<Box<WaitingPass>>,
     pub account_pass: Option<Box<AccountPass>>,
     /// The connections to edges that have not reported their opening yet.
-    pub edge_connections: BTreeSet<ConnectionId>,
+    pub edge_connections: LiteMap<ConnectionId, ()>,
     /// The time of the first refusal of an expired ticket since the last admission.
     refused_at: Option<Time>,
 }

@@ -85,7 +85,9 @@ fn refusal_is_honoured_with_jitter_within_a_bound_and_hides_no_other_address() {
             Vec::from_iter(attempts.map(|attempt| attempt.0))
         };
         let (refused_times, other_times) = (list_times(0), list_times(1));
-        let delays = BTreeSet::from_iter(refused_times.windows(2).map(|pair| pair[1] - pair[0]));
+        let delays = std::collections::BTreeSet::from_iter(
+            refused_times.windows(2).map(|pair| pair[1] - pair[0]),
+        );
         assert!(delays.len() > 1, "{attempts:?}");
         let range = expected_delay..=expected_delay * 3 / 2 + millis(300);
         assert!(
