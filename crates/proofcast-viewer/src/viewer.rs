@@ -439,14 +439,17 @@ impl Viewer {
             let requests = self.media.requests();
             self.peers
                 .set_uplink(self.egress.uplink().estimate_link_kbps());
-            self.peers
-                .set_accepts_bursts(now, requests.accepts_bursts(now));
-            for slot in requests.list_unreliable_neighbors(&self.peers) {
-                self.peers.check_reachability(now, slot);
+            // Every neighbor seems silent to a viewer that lacks CPU, and every link narrow.
+            let has_cpu = !paths.get_status().lacks_cpu;
+            if has_cpu {
+                (self.peers).set_accepts_bursts(now, requests.accepts_bursts(now));
+                for slot in requests.list_unreliable_neighbors(&self.peers) {
+                    self.peers.check_reachability(now, slot);
+                }
             }
             self.egress
                 .push_signals(self.peers.poll_hellos(now, &mut self.random));
-            if paths.is_mtu_known() && self.peers.can_calibrate(now) {
+            if has_cpu && paths.is_mtu_known() && self.peers.can_calibrate(now) {
                 self.egress.calibrate_uplink(now);
             }
         }

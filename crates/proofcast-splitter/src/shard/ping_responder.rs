@@ -113,9 +113,11 @@ impl PingResponder {
         // The refusals themselves no longer get through, and silence would pass for a loss on the member's path.
         let is_fallback_refused = is_fallback_refused
             || (address.is_some() && egress.get_backlog(Class::Reply) > MAX_REFUSAL_DELAY);
+        // A reply costs double behind a queue, which the bursts of a hostile fifth would otherwise fill.
+        let cost_factor = 1 + usize::from(egress.get_backlog(Class::Signal) > MAX_REFUSAL_DELAY);
         let mut send_reply = |session: &mut Session, signal| {
             let message = Message::Signal(signal);
-            if session.take_pong_tokens(now, &message) || is_uplink_idle {
+            if (0..cost_factor).all(|_| session.take_pong_tokens(now, &message)) || is_uplink_idle {
                 egress.push_message(id, message, Some(path));
             }
         };

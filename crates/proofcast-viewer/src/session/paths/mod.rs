@@ -499,7 +499,8 @@ impl SplitterPaths {
         };
         let next_due_at = (due_at + RECEIPT_INTERVAL).max(now + RECEIPT_INTERVAL / 2);
         self.timers.set_deadline(Timer::Receipt, next_due_at);
-        self.get_queue_delay() <= MAX_RECEIPT_QUEUE_DELAY
+        // Bursts that wait in the own socket would count against their relays, and be dispatched again.
+        self.get_queue_delay() <= MAX_RECEIPT_QUEUE_DELAY && !self.pauses.lacks_cpu()
     }
 
     /// Returns the pings that are due. They and all later pings carry `report`.
