@@ -38,8 +38,8 @@ and the next standby's snapshot added 170 kB. An announcement now uses up both b
 - **Let new bytes share the segment of a retransmission.** It saves 54 bytes for each member in a takeover, and changed two marginal scenarios for the worse. It was removed.
 
 ## An empty group in a cut
-Its standby became active after 1 s, because only the store can tell a cut from a failure. It now waits while the group's record in the store keeps changing. Without a store it acts as before,
-and with an HTTP origin it still asks for a sealer after 1 s, so a cache's viewers lose nothing.
+Its standby became active after 1 s, because only the store can tell a cut from a failure. It now waits while the group's record in the store keeps changing. Without a store it acts as before.
+It asks for no sealer either, whose epoch the heal would end. So after a power loss, viewers that have only a cache wait up to 1.8 s, from 1.1.
 
 ## Left
 Seed 700850: the sealer and splitter of three viewers loses power while the other side of their partition has a lower epoch. That side renews its epoch at its own position, and they miss the media in between.

@@ -144,18 +144,15 @@ impl Cluster {
     }
 
     /// Returns whether viewers wait for this process's media, so that it needs a sealer.
-    pub fn needs_stream(&self, now: Time, local: LocalState, has_origin: bool) -> bool {
+    pub fn needs_stream(&self, now: Time, local: LocalState) -> bool {
         match self.role {
             Role::Starting | Role::Following(_) => false,
+            Role::Offering(..) if self.is_leader_recorded(now) => {
+                self.acceptance_counts.member_count > 0
+            }
             // Where every member has gone, the viewers of a cache may remain.
             Role::Offering(..) => {
-                let is_unanswered = self.is_offer_unanswered(now, local);
-                match self.is_leader_recorded(now) {
-                    true => {
-                        self.acceptance_counts.member_count > 0 || (is_unanswered && has_origin)
-                    }
-                    false => !self.acceptances.is_empty() || is_unanswered,
-                }
+                !self.acceptances.is_empty() || self.is_offer_unanswered(now, local)
             }
             Role::Active(_) | Role::Yielding(..) => true,
         }
@@ -228,7 +225,7 @@ impl Cluster {
             self.acceptances.clear_newcomers();
         }
         let standby = self.role.as_standby_mut()?;
-        standby.heard_at = now;
+        standby.record_contact(now);
         if let Replica::Loading { next_sequence } | Replica::Current { next_sequence } =
             standby.replica
             && own_sequence != Some(next_sequence)
@@ -243,7 +240,7 @@ impl Cluster {
         if let Some(standby) = self.role.as_standby_mut()
             && standby.leader.generation == generation
         {
-            standby.heard_at = now;
+            standby.record_contact(now);
         }
     }
 
@@ -416,6 +413,7 @@ impl Cluster {
             leader_index,
             heard_at: now,
             following_since: now,
+            late_at: Time::MIN,
             handover: Vec::new(),
             replica: Replica::default(),
         }))

@@ -25,7 +25,7 @@ impl Coordinator {
     /// Returns whether viewers wait for this process's media, so that it needs a sealer.
     pub fn needs_stream(&self, now: Time) -> bool {
         let local = create_local_state(&self.admission, self.shards.status());
-        self.cluster.needs_stream(now, local, self.has_origin)
+        self.cluster.needs_stream(now, local)
     }
 
     pub(super) fn update_role(&mut self, now: Time) {
