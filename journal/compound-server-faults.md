@@ -36,6 +36,7 @@ and the next standby's snapshot added 170 kB. An announcement now uses up both b
 ## Wrong guesses and failures
 - **Viewers with UDP can leave after three empty blocks, and the others later.** The sealer that they had left then never got its repair, and the viewers without UDP lost the gap (seed 2534). The trial now uses the same rule.
 - **Let new bytes share the segment of a retransmission.** It saves 54 bytes for each member in a takeover, and changed two marginal scenarios for the worse. It was removed.
+- **Triple the offer's timeout for 1.5 s after a late heartbeat.** In overload seed 3046 the first stall already causes the takeover, and the two splitters then alternate as before. It was removed.
 
 ## An empty group in a cut
 Its standby became active after 1 s, because only the store can tell a cut from a failure. It now waits while the group's record in the store keeps changing. Without a store it acts as before.

@@ -225,7 +225,7 @@ impl Cluster {
             self.acceptances.clear_newcomers();
         }
         let standby = self.role.as_standby_mut()?;
-        standby.record_contact(now);
+        standby.heard_at = now;
         if let Replica::Loading { next_sequence } | Replica::Current { next_sequence } =
             standby.replica
             && own_sequence != Some(next_sequence)
@@ -240,7 +240,7 @@ impl Cluster {
         if let Some(standby) = self.role.as_standby_mut()
             && standby.leader.generation == generation
         {
-            standby.record_contact(now);
+            standby.heard_at = now;
         }
     }
 
@@ -413,7 +413,6 @@ impl Cluster {
             leader_index,
             heard_at: now,
             following_since: now,
-            late_at: Time::MIN,
             handover: Vec::new(),
             replica: Replica::default(),
         }))

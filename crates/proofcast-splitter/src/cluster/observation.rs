@@ -81,14 +81,11 @@ impl Cluster {
         let is_named = (self.get_leader_state(now))
             .is_some_and(|state| state.successor_index == Some(self.config.server_index));
         let is_revoked = (local.revocations).contains_key(standby.leader.splitter.subject);
-        // A leader that has just stalled and resumed lacks CPU, and its load would stall a successor too.
-        let is_slow = standby.late_at > now - DISCOVERY_TIMEOUT;
-        let timeout = OFFER_TIMEOUT * if is_slow { 3 } else { 1 };
         if (is_named && standby.replica.is_current())
             || (is_revoked && self.count_better_standbys(now, local) == 0)
         {
             LeaderState::Resigned
-        } else if now - standby.heard_at.max(self.resumed_at) < timeout {
+        } else if now - standby.heard_at.max(self.resumed_at) < OFFER_TIMEOUT {
             LeaderState::Heard
         } else {
             LeaderState::Silent
