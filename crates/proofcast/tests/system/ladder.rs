@@ -131,6 +131,9 @@ fn documented_ladder_plays_each_rendition_and_survives_a_stopped_feed() -> Resul
 
 impl FeedRelay {
     fn spawn(socket: UdpSocket, destination: SocketAddr) -> Arc<Self> {
+        // At 5 frames a second, one keyframe exceeds the default buffer.
+        (socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20))
+            .expect("a socket takes any size, up to the system's limit");
         let relay = Arc::new(Self::default());
         let (shared, mut datagram) = (relay.clone(), [0; 2_000]);
         std::thread::spawn(move || {
