@@ -52,12 +52,30 @@ Wrong guesses:
 [The ladder's page](../docs/ladder.md#viewers) has the real processes. There, hls.js alone adapts over Proofcast's own low-latency HLS of each rendition, whose
 playlists are not aligned, so a packager made for ladders may serve it better. In an earlier sudden fall it stalled for 0.8 s, and 1.7 s behind `watch`.
 
-`final.toml` does not pass. Seed 1, after the change to 1.6 and 1.5: televisions 96.9% to 100% error-free, Wi-Fi phones 95.0% and 97.9%, cellular 82.2% and 95.5%,
-a bitrate ratio of 0.69 in the worst class, an offload of 0.89, and 94% of peer traffic local. One viewer dropped three forgers after 7.1 s, for an unknown reason.
+`final.toml` does not pass. Two runs at full size in `sim`; other parts changed between them too.
+
+| | Seed 1, before the last three changes | Seed 8101, after all | Required |
+|---|---|---|---|
+| Error-free: televisions, worst class | 96.9% | 99.7% | 99% |
+| Wi-Fi phones: west; east | 97.9%; 95.0% | 99.3%; 96.8% | 99% |
+| Cellular: west; east | 95.5%; 82.2% | 91.1%; 91.5% | 99% |
+| On time, worst class | 94.1% | 95.7% | 99% |
+| Bitrate ratio, worst class | 0.69 | 0.82 | 0.75 |
+| Offload; local peer traffic | 0.89; 0.94 | 0.86; 0.99 | 0.85; 0.9 |
+| Failover latency | 27 s | 1.3 s | 3 s |
+| Slowest expulsion | 7.1 s | 4.8 s | 5 s |
+| Startup, p95 | 3.7 s | 3.4 s | 1 s, advisory |
+
+The checker charged a team whose last members left it after a miss with the rest of the run. It now takes their next verified chunk in any team
+(`check/failover.rs`). That probably explains the 27 s, but that seed was not run again.
+
+In both runs the slowest expulsions had one pattern, whose cause is unknown: just after a keyframe, one cable viewer that had joined in mid-run kept three forgers,
+and then dropped them at one instant.
 
 ## What remains
 | Work | Detail |
 |---|---|
+| The late expulsions above | They can break promise 2. |
 | A fall to under 1.25 times the bitrate | The lag reaches 1 to 1.7 s by the keyframe, and the switch adds two round trips and the queue. The splitter could stop its pushes at that keyframe, and send the new rendition's first blocks with its answer. |
 | Strong viewers relay a second rendition | Only they have open NATs. Without them the broadcaster sends `final.toml`'s cellular viewers all their 250 Mb/s, which is 8% of all stream bytes, so an offload of 95% is impossible. After the eastern region's loss, one host of 250 Mb/s cannot push to all of them. |
 | Bitrates in a stream's first 4 s | They are unknown, so an audience that waits for the start begins at its limit. |
