@@ -71,7 +71,7 @@ Further seeds showed five more causes. In each, a lagging copy delivered media t
 | A follower's timeline jumped to another sealer's blocks, and its feed kept the skew from before | 985, 1256 | After any skip, a copy continues the timeline only once it has matched again, or after 8 s. |
 | The timeline followed a leading feed through an outage, which changed the own feed's skew | 2382 | The same. |
 | The viewer had skipped 1,250 packets in a search, and forgot them | 2021 | Skipped packets enter its history. |
-| An epoch's positions jumped, and nothing contradicted them | 2914 | A jump starts the search for a gap's end. |
+| An epoch's positions jumped, and nothing contradicted them | 2914 | A jump starts the search for a gap's end, unless the epoch's history has a packet from after that gap. |
 | A viewer joined just after an outage of its sealer's feed, and then moved to a copy that lagged by 2.2 s | `partition` 810021 | An outage in the signed history counts as a gap for 9 s, unless the new epoch has a later sample. |
 
 I first let a viewer wait whenever the new epoch's history lacked its last played packets. A viewer that has played one block has no such sample, so 4 of 150 `feed-partition` schedules stalled for 5 s.

@@ -23,7 +23,7 @@ Both sides play throughout, so a longer split costs only the second timeline.
 ## Wrong guesses
 - I applied the trial within a group too. Its splitters merge at once, so the viewers that moved waited 2 s for the merged epoch, and a quarter of the `feed-partition` schedules failed. The tests did not show it.
 - The stronger sealer still began an epoch 80 ms after each takeover. The new sealer had no block yet, and so reported itself as stuck on its own epoch.
-- A sealer without media passes no trial, because any stream is better than none. So a core group without a feed still alternated: 4, 12 and 18 role events on three seeds. It now waits as long as a trial before a relapse.
+- A sealer without media passes no trial, because any stream is better than none. So a core group without a feed still alternated: 4, 12 and 18 role events on three seeds. It now waits as long as a trial before a relapse, which gives 4, 7 and 7.
 
 ## Left
 While two sealers run, a viewer that moves to the lower epoch makes that sealer begin a higher one. With teams spread over both regions, the first 40 s of `final.toml` had 12 epochs, and fibre and cable viewers
@@ -39,5 +39,6 @@ A standby serves only once viewers have lost their splitter. That is a second wi
 | `limits/two_failures`, seed 1 | 1,345 ms; 95 | 759 ms; 0 |
 | `limits/distant_splitters`, seed 1 | 1,358 ms; 73 | 1,384 ms; 617 |
 
+Over 12 seeds, distant splitters take 740 to 778 ms if the standby becomes active after 520 ms, and 850 to 946 ms in the five others.
 The full-size rows also include blocks without media and other changes of the same day. With distant splitters the epoch begins with the takeover, 700 ms after the failure, so the election no longer delays it.
 Block keys are not announced in advance: a viewer plays nothing before the epoch's start, which carries them, and which its control stream repeats until it is acknowledged.

@@ -312,6 +312,12 @@ impl SourceHistory {
         self.payloads.shares_sample_with(&other.payloads, i64::MIN)
     }
 
+    /// Returns whether `other` has a sampled payload among the last `packet_count` packets.
+    pub fn shares_tail_with(&self, other: &Self, packet_count: u64) -> bool {
+        let min_index = self.end_index - packet_count.min(MAX_MAGNITUDE) as i64;
+        self.payloads.shares_sample_with(&other.payloads, min_index)
+    }
+
     /// Returns the count of packets since the last outage, unless `offered` is known to have passed that.
     pub fn count_packets_since_outage(&self, offered: &Self) -> Option<u64> {
         let index = self.payloads.find_unshared_outage(&offered.payloads)?;

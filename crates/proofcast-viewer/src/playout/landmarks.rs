@@ -87,6 +87,12 @@ impl Landmarks {
             && age_s + (time - self.end_sealed_at).as_secs_f64() < MAX_REPEAT_DURATION.as_secs_f64()
     }
 
+    /// Returns the bytes that were played since the last gap that a landmark follows.
+    pub fn measure_last_run(&self) -> u64 {
+        let run = (self.history.iter().skip(1)).take_while(|packet| !packet.precedes_gap);
+        (run.last()).map_or(0, |first| self.end_position.saturating_sub(first.position))
+    }
+
     /// Yields the landmarks, newest first.
     pub fn list_packets(&self) -> impl Iterator<Item = &PlayedPacket> {
         self.history.iter()

@@ -411,6 +411,9 @@ impl Playout {
             || (alignment.is_none() && is_end_contradicted && is_adjacent)
             || self.epoch_entry.has_discontinuity
             || self.epoch_entry.is_lagging;
+        let may_jump_into_gap = !is_adjacent
+            && !(self.sources)
+                .has_played_tail(self.block.epoch(), self.landmarks.measure_last_run());
         // Unless the newest landmark matches, nothing shows that the epoch continues without a gap.
         let is_continued = (self.landmarks).compare_newest(list_chunks(blocks, self.block));
         if is_continued != Some(true) {
@@ -425,7 +428,7 @@ impl Playout {
                 self.epoch_entry.is_lagging = true;
                 self.search_gap_end(block, None)
             }
-            None if may_differ || !is_adjacent => self.search_gap_end(block, None),
+            None if may_differ || may_jump_into_gap => self.search_gap_end(block, None),
             _ => PositionCheck::Playable,
         }
     }

@@ -147,6 +147,14 @@ impl SourceTracker {
         Some(count.saturating_mul(PACKET_SIZE as u64))
     }
 
+    /// Returns whether `epoch` is known to have had some of the last `size` played bytes.
+    pub fn has_played_tail(&self, epoch: Epoch, size: u64) -> bool {
+        (self.find_offer(epoch)).is_some_and(|offer| {
+            self.played
+                .shares_tail_with(&offer.history, convert_to_index(size))
+        })
+    }
+
     fn find_offer(&self, epoch: Epoch) -> Option<&Offer> {
         self.offers.iter().find(|offer| offer.epoch == epoch)
     }
