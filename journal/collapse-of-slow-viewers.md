@@ -20,5 +20,6 @@ Error-free seconds 7 and 17 s after the shortage, one run each. The two parts of
 Hellos stay, because a viewer that always lacks CPU would otherwise reach no new neighbor. Without the receipts' part, relays sent twice the stream, which the splitter's redispatches would explain.
 
 ## Left
+A team of 50 on the same budgets reaches only 63% after 17 s, from 26%. That was not traced.
 During the shortage itself nearly every second has errors, because 0.7 times the CPU does not carry the stream. About 60 members are demoted in the 2 s before a member of a mesh notices its pauses:
 its driver may skip the ticks between two blocks, so only gaps over 230 ms count. The driver knows how late it wakes, and could tell it.
