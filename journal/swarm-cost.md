@@ -60,16 +60,28 @@ Where no pair of runs isolates a change, the table gives its share of the profil
 | A thread keeps one copy and digest of each content. Each viewer compares all its bytes with that copy, and hashes what differs. | Parsing and hashing 8% to under 2%; 1,780 to 670 MiB |
 | A datagram in transit shares all but its first 96 and last 16 bytes with equal ones, and the queues move a pointer. A mailbox wakes only a reader that waits. | Mailboxes and queues 6% to 3%. The pool of buffers is gone. |
 | A compact index of neighbors and hello times, a filter of suspects, and cached estimates of the stream's rate (real viewers too) | About 5% of the profile |
-| These three together | 3.44 to 2.87 cores, with huge pages |
+| These three together | 3.44 cores on 8 threads to 2.87 on 5, with huge pages |
 | Route selection without searches, and sources in sorted arrays (real viewers too) | `sim` of 120, debug builds: mesh 17.3 to 13.7 CPU-seconds, bounded 20.4 to 15.9 |
-| [Signing with AWS-LC](viewer-cpu.md#third-pass-libraries) | 18 to 9 us a signature; signing was 22% of a bounded team |
+| [Signing with AWS-LC](viewer-cpu.md#third-pass-libraries) | 18 to between 9 and 14 us a signature; signing was 22% of a bounded team |
 
 `sim` printed the same figures before and after the second, fourth and sixth row, and the other changes cannot alter its results.
+
+### Result
+
+`scripts/scale-test.sh --scenario scenarios/short_match.toml --teams 2 --team-size 1 --peak 12 --recovery 4 --threads 16`, three alternating runs on an idle AMD EPYC machine with 32 cores.
+Every run had 100% error-free seconds. The newer commit also has other changes of delivery.
+
+| Team of 500 | 8d62bb2: cores; MiB | a132297d | Target |
+|---|---|---|---|
+| Mesh | 8.80 to 8.89; 1,450 | 2.88 to 2.95; 700 | 2.5, missed |
+| Bounded | Not run | 3.44 to 3.56; 650 | 2.5, missed |
+
+With 8 threads on the busy Xeon, one later run of the mesh took 2.54 cores.
 
 ### A mesh is not the expensive case
 
 A team that joins, or that lacks CPU, runs as stripes, where `select_routes` took up to 17% and signing 20%. So a swarm that fell behind needed more CPU, and stayed behind.
-Three of my runs ended so: with 5, 8 and 6 threads while builds competed for the cores. Viewers are pinned to threads, so I guessed that fewer threads would be better, because they sleep less.
+Three of my runs ended so: with 5, 8 and 6 threads while builds competed for the cores (the first two before any change). Viewers are pinned to threads, so I guessed that fewer threads would be better, because they sleep less.
 With 4, one of them saturated at the kickoff (92.7% error-free seconds). Give a swarm as many threads as its machine has cores.
 
 ### What stands in the way

@@ -154,3 +154,54 @@ Three alternating runs of 10 s at ba7d62d. The five teams of 20 of this build ra
 
 Viewer CPU has not improved on the baseline, which already had the manifest and timer batching. Link-time optimization saves 5% for
 more than twice the build time, so only the release archive uses it. Idle ticks save 6%, too little for a second list of timers to keep right.
+
+## Third pass: libraries
+
+The target was 0.010 core for a bounded viewer, which is 0.42 times that of 8d62bb2.
+
+### Primitives
+
+Microseconds, the best of 30 batches, over several runs on a busy Xeon.
+
+| Operation | Rust crate in use | `ring` | AWS-LC | `graviola` |
+|---|---|---|---|---|
+| Sign | 17 to 19; version 3 the same | 35 | 14, beside `graviola`'s 14 | 9 to 14 |
+| Verify | 52 to 63 | | 61 | |
+| Key agreement | 45 to 57 | | | 25 to 36, without converting the key |
+| SHA-256 of a chunk | 1.0 | 1.05 | | |
+| ChaCha20-Poly1305 of 60; 1,316 bytes | 1.9; 3.2 | 0.26; 1.1 | Not timed alone | |
+
+AWS-LC now signs and encrypts on Linux, and tests compare its bytes with the portable crates'. `graviola` was as fast, but it requires recent CPU features and has no fallback.
+In a bounded team's `sim`, signing fell from 22% of 108 CPU-seconds to 17% of 70. One codegen unit did nothing for `curve25519-dalek`. Release builds now use thin link-time optimization,
+which was not timed by itself. [The allocator](allocator.md) saves about 5%, and [swarm-cost.md](swarm-cost.md) has the changes of the state machine.
+
+### Result
+
+Teams of 60 `watch` processes on loopback, old and new side by side, three times, on a Xeon with a load of about 70 on 32 cores. Every second was error-free.
+Pushes, which came before this pass, are a large part of the bounded gain: with them and the first changes of this pass the ratio was 0.78.
+
+| | 8d62bb2 | cb054c8b | Ratio |
+|---|---|---|---|
+| Bounded: core; wakeups a second | 0.0240 to 0.0256; 160 to 186 | 0.0143 to 0.0145; 102 to 107 | 0.58 (target 0.42) |
+| Mesh | 0.0131 to 0.0138; 114 to 119 | 0.0125 to 0.0131; 112 to 116 | 0.95 |
+| Peak resident MiB; private MiB | 19.7; 7.0 | 25.7; 8.5 | |
+
+Most of the added resident memory is pages of the larger executable, which processes share. An alternating comparison on an idle machine was void: two teams ran at once in one
+network namespace, and one of each pair played nothing, which showed as 0.004 core. Its valid halves were 0.0228 to 0.0269 for the old bounded viewer, and 0.0131 to 0.0136 for the new mesh viewer.
+
+### What stands in the way
+
+A viewer wakes about 100 times a second and takes 140 us each time, with cold caches. No function has more than 4% except the context switch, with 8%. Sending is 12%, signing 7%, and the allocator 6%.
+
+| Wakeups a second (from a short trace) | Cause | Why it stays |
+|---|---|---|
+| 47 | The tick | A longer one adds latency to every hop |
+| About 25 | The thread that writes to `stdout` | A stalled player must not delay relaying |
+| About 15 | Tokio's timer wheel, which wakes at each boundary of 64 ms that a sleep crosses | It needs a timer outside the runtime |
+
+| Not built | Reason |
+|---|---|
+| More GSO, and GRO | A tick sends about 7 datagrams to 32 neighbors, so few share a destination. Runs of three or more use GSO already. |
+| Reusing the headers of `recvmmsg` (2%) | `nix` does not reset their lengths, and they cannot move between threads |
+| One signature for all chunks of a block that a relay forwards in one tick | It would remove about two thirds of the signatures (estimated), but needs a new proof format, and a check of it needs the manifest |
+| Profile-guided optimization | It suits a flat, cold profile, but `cargo build` cannot do it |
