@@ -52,6 +52,7 @@ REPLACEMENTS = {
     "start_s = 20": "start_s = 5",
     "start_s = 50": "start_s = 12",
     "bitrate_kbps = 3000": "bitrate_kbps = 1000",
+    'name = "ftth"': 'name = "ftth"\nmax_rendition_index = 0',
     "keyframe_size_ratio = 8": "keyframe_size_ratio = 8\nrendition_ratios = [0.3, 1.0]",
     "monitors_per_team = 3": "monitors_per_team = 0",
     "initial_honest_count = 397": "initial_honest_count = 10",

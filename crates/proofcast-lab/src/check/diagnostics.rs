@@ -1,7 +1,7 @@
 //! Breakdowns that explain a result. No criterion depends on them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use proofcast_proto::Time;
 
@@ -112,6 +112,7 @@ impl Checker<'_> {
                 description: fault.kind.get_name(),
             })
             .collect();
+        let mut invalid_players = BTreeSet::new();
         for record in self.records {
             let node = record.node;
             let description = match &record.event {
@@ -123,6 +124,12 @@ impl Checker<'_> {
                     epoch,
                 } => format!("{node} is active in epoch {epoch}"),
                 Event::UnscheduledExit { reason } => format!("{node} exited: {reason}"),
+                Event::InvalidPlay { number } if invalid_players.insert(node) => {
+                    format!(
+                        "{} plays its first invalid chunk, {number:?}",
+                        self.describe_node(node)
+                    )
+                }
                 Event::HostsLimited(capacity) => {
                     let limits = [
                         (capacity.packets_per_s).map(|rate| format!("{rate:.0} packets/s")),

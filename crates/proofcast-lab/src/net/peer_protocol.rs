@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{Datagram, Origin};
-use proofcast_proto::{ConnectionId, ContentKind, DatagramOutcome, PeerId, Time};
+use proofcast_proto::{ConnectionId, ContentKind, DatagramOutcome, PeerId, RenditionIndex, Time};
 use proofcast_splitter::SplitterEvent;
 use proofcast_viewer::{ControlEvent, FetchId, ViewerEvent, ViewerProtocol, ViewerStatus};
 
@@ -81,8 +81,12 @@ impl PeerProtocol<'_> {
             .message
             .content()
             .filter(|content| content.kind() == ContentKind::Manifest)?;
+        // No datagram names its rendition, but only those of the viewer's current one are accepted.
+        let status = self.get_status();
+        let index = (status.renditions.iter())
+            .position(|rendition| Some(&rendition.name) == status.rendition.as_ref())?;
         let event = SplitterEvent::BlockSealed {
-            rendition: Default::default(),
+            rendition: RenditionIndex(index as u8),
             block: content.number().block(),
             manifest: content.payload().clone(),
         };
