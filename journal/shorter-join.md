@@ -65,3 +65,11 @@ Only the earlier measurement was kept.
 Of 41 `join_wave` schedules of the overload campaign, 8 failed at 434058d and 6 fail now. A full group now refuses most newcomers at the probe, which did not change seed 14.
 There, six joins into a mesh of 43 cause about 290 control segments in a second, because each newcomer changes 32 rosters. `Cost::JOIN` counts 30 packets, so the gate's burst of 8 exceeds the 400 spare packets.
 Probes are then lost, and their senders connect. The next step is a cost that follows the measured notices for each join. `members_play_through_a_wave_of_joins` stays an expected failure.
+
+## Replaced tests
+| Old test | Now | Why |
+|---|---|---|
+| `probe_precedes_the_first_connection_until_its_reply_or_its_timeout` | `probe_precedes_the_first_connection_until_its_verdict_or_its_timeout` | It also covers a redirect |
+| `refusal_stays_one_at_both_limits_of_its_time` | `longest_reply_fits_the_size_of_a_request_and_a_short_request_is_ignored` | The wire format changed |
+
+The test of the default shard count expects 32 shards on 64 cores instead of 16, because the cap is gone.

@@ -1,0 +1,33 @@
+# 200,000 joins with realistic load viewers
+
+## Problem
+The scale test had not run since the servers' redesign. Its load viewers also sent no join probes, answered no path probes, and followed no bulletins. They do all three now.
+They have no teammates, so the members of a team in one process share what their relays were given.
+
+## First runs (c0ffde34)
+404 mesh teams on 32 otherwise idle cores, which the load processes share. One run each; the latencies and counts are those of one of the four load processes.
+
+| Joins a second | Join p50; p99 | Not joined at the end, of 50,000 | Cores at peak | Coordinator's thread, during and after the joins |
+|---|---|---|---|---|
+| 5,000 | 0.2 s; 14 s | 697 | 11.7 | 100%; 100% |
+| 10,000 | 2.7 s; 24 s | 675 | 13.2 | 100%; 100% |
+
+The coordinator was full without any join, so the gate saw a lag and kept refusing. It visited every member twice a second, with a copy of its record and three lookups, and added up each team's figures on every tick.
+Its visits now slow down to 400 a tick while they find nothing to do, and figures come every 200 ms. The two changes were not measured singly.
+
+With both, 100 teams on a busy machine took 0.13 cores of that thread at rest, and 0.35 at about 2,500 joins a second. So one thread should carry about 10,000 (an extrapolation), and admission stayed in the coordinator.
+
+## What stands in the way of 10,000 a second
+| Part | Measured | At 10,000 a second and 400 teams (extrapolated) |
+|---|---|---|
+| Handshakes | 4.8 cores at about 5,000 a second: 29% kernel, and most of the rest public-key work | 9.5 cores |
+| Shards | 8 to 9 cores during the joins, and 10 to 11 at peak | 10 or more |
+| Load processes | 12 to 13 cores | 18 |
+
+That exceeds 32 cores, so this test cannot show the target on one machine.
+
+A shard's profile is flat: 24% kernel, and no function above 5%, mostly cache misses in visits, rosters and sessions. A tenth was scans of the fallback's demands, which kept every requester for 20 s. Members with UDP now leave it with their demand.
+Skipping the visits of members without changes broke `wave_of_joins_enters_a_running_mesh_without_ending_it`, and was dropped without finding the cause.
+
+## Not run
+The runs of 200,000 were not repeated after the coordinator's fix, and no ratio to 8d62bb2 was measured: the quiet machine was in use.
