@@ -33,6 +33,13 @@ The retry's own bound had no slack either: 0.6 s for the report, 0.8 s for a dur
 Each of 500 members costs 1.4 kB before the first turn: 250 bytes of `Takeover`, 400 of `EpochStart`, 300 of `NextEpoch`, and four pongs. Pongs and notices could each spend a burst of 100 ms after the announcements,
 and the next standby's snapshot added 170 kB. An announcement now uses up both bursts, and a standby that has the predecessor's members waits for its snapshot.
 
+| Seed 1: 99th percentile; missed pairs | Before | With these changes and the earlier election, not measured apart |
+|---|---|---|
+| `limits/two_failures` | 1,345 ms; 95 | 924 ms; 0 |
+| `limits/low_bitrate` | 1,945 ms; 14,737 | 1,724 ms; 349 |
+
+At 5 Mb/s the announcements alone take 0.6 s, and all precede the first turn. Only smaller or earlier ones can reach 0.8 s there.
+
 ## Wrong guesses and failures
 - **Viewers with UDP can leave after three empty blocks, and the others later.** The sealer that they had left then never got its repair, and the viewers without UDP lost the gap (seed 2534). The trial now uses the same rule.
 - **Let new bytes share the segment of a retransmission.** It saves 54 bytes for each member in a takeover, and changed two marginal scenarios for the worse. It was removed.
@@ -44,3 +51,6 @@ It asks for no sealer either, whose epoch the heal would end. So after a power l
 
 ## Left
 Seed 700850: the sealer and splitter of three viewers loses power while the other side of their partition has a lower epoch. That side renews its epoch at its own position, and they miss the media in between.
+
+Overload seed 3118: in a cache outage, the replies to viewers without UDP overflow a packet limit with a queue of 100 ms for 0.75 s, before the budget has seen a queue.
+Applying the budget to them from the start changed nothing. It counts one packet for a chunk, where a connection takes about two.
