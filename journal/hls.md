@@ -109,3 +109,9 @@ The packager's test client now checks that each hinted part appears in the segme
 One run ended with a fatal `audioTrackLoadTimeOut` during 8 s without a feed. It was not reproduced, so the cause is from reading hls.js. Its blocking reload times out after 0.8 target durations, and is repeated
 without directives. The third timeout of any track is fatal unless a video playlist has arrived in between. The rule for Chromium's own player held that repetition for 1.5 target durations, while the audio's
 could pass and time out again. The rule now covers only reloads within 0.75 target durations.
+
+## Chromium's own player on a new viewer (open)
+
+Five copies of `hls.test.js` side by side passed 14 of their 15 suites. In the other, Chromium's own player neither started nor failed. With a 1 s GOP and a viewer that had run for about a second, that happened in 1 of 65 starts,
+and in 4 of 61 before the two changes above. Each time the first playlists had one or two segments, and the video and the audio seem to have had different counts. After one reload of each, the player made no further request.
+Untried: hold a plain player's first playlist until every track has three segments. With a long GOP that delays its start by up to 20 s, so it should apply only to this player.

@@ -126,7 +126,8 @@ Ten tabs that played from the cache at 40 ms and 0.5% loss logged each append an
 |---|---|---|---|
 | Lets the element underflow | 19 in 70 s | 1,200 ms | 663; 935 ms |
 | Half speed below 0.17 s of buffer, and a rate of 0 below 0.12 s. **Chosen.** | 2 in 50 s | 233 ms | 667; 850 ms |
-| The same, relaying | 0 in 50 s | | 628; 715 ms |
+| The same, relaying: four runs | 0 | | 613 to 634; 701 to 719 ms |
+| The same at 80 ms and 1% loss, where earlier builds froze 24 to 33 times | 0 in 40 s | | 738; 1,049 ms |
 
 The cost is that the element fires no `waiting` event for a shortage; the event `playback` reports one that lasts 1 s. The change also exposed a seek in the middle of a backlog, which left up to 0.8 s to be played off. A seek now waits for the backlog.
 
@@ -158,10 +159,11 @@ So parity with that peer needs fewer suppliers for each block or a longer delay,
 | Two blocks: the keyframe and the first audio | 960 | Slow start on the cache's connections |
 | The picture | 1,035 | The decoders |
 
-HTTP/2 at the cache changed nothing (1,028 to 1,048 ms), and a preload of the wasm with it gave 989 to 1,005 ms. A response now wakes the viewer at once, instead of at its next tick.
+HTTP/2 at the cache changed nothing (1,028 to 1,048 ms), and a preload of the wasm with it gave 989 to 1,005 ms. A response now wakes the viewer at once, instead of at its next tick, which gained nothing measurable: 1.03 to 1.07 s.
 The remaining gain is to fetch the first blocks while the wasm loads, about 0.4 s. The page would need the stream's hash and the live document's format without the wasm.
 
 `wasm-opt` with `--reorder-functions-by-name` saves 5 kB of the download, and 10 kB with the panic functions replaced by traps. It is not used, because it adds 110 MB of tools.
+When later features had brought the download to 395 kB, `hex` and `base64` in place of `data-encoding` (8.5 kB) and `LiteMap` for eight more small collections took it to 377 kB.
 
 ## WebKitGTK's stall
 
