@@ -42,3 +42,15 @@ A standby serves only once viewers have lost their splitter. That is a second wi
 Over 12 seeds, distant splitters take 740 to 778 ms if the standby becomes active after 520 ms, and 850 to 946 ms in the five others.
 The full-size rows also include blocks without media and other changes of the same day. With distant splitters the epoch begins with the takeover, 700 ms after the failure, so the election no longer delays it.
 Block keys are not announced in advance: a viewer plays nothing before the epoch's start, which carries them, and which its control stream repeats until it is acknowledged.
+
+## Campaigns
+Seeds from 940001, and from 930001 for `takeover`. No run played an invalid chunk.
+
+| Kind | Passed | Failures |
+|---|---|---|
+| `takeover` | 200 of 200 | |
+| `partition` | 386 of 400 | 9 needless activations, 2 readmissions, 3 stalls of 4 to 8 s |
+| `feed-partition` | 388 of 400 | 11 stalls that exceed their limits by up to 0.4 s, and one of 7.6 s |
+| `kickoff` | 387 of 400 | 12 stalls of 1.1 to 2.7 s, 1 activation. Three earlier seeds that I traced stalled at the heal. |
+
+`partition` 940042 and `feed-partition` 940040 passed before these changes. Their stalls of 7 s fit the new waits for [streams without timestamps](forward-only-output.md#streams-without-timestamps), which I did not confirm.
