@@ -58,6 +58,8 @@ pub struct Member {
 
     is_sampled: bool,
     sample_expires_at: Time,
+    /// When its last receipts arrived, since it last entered the sample.
+    reported_at: Option<Time>,
     /// When the turns assigned so far should have left the member's uplink.
     busy_until: Time,
     /// The newest block of which it has delivered a turn.
@@ -110,6 +112,7 @@ impl Member {
 
             is_sampled: false,
             sample_expires_at: now,
+            reported_at: None,
             busy_until: now,
             delivered_block: None,
         };
@@ -150,6 +153,14 @@ impl Member {
 
     pub fn liveness(&self) -> &Liveness {
         &self.liveness
+    }
+
+    pub fn reported_at(&self) -> Option<Time> {
+        self.reported_at
+    }
+
+    pub fn record_receipts(&mut self, now: Time) {
+        self.reported_at = Some(now);
     }
 
     pub fn is_sampled(&self) -> bool {
@@ -359,6 +370,7 @@ impl Member {
                 self.entered_team_at
             } + SAMPLE_PERIOD;
             self.is_sampled = self.is_monitor || (is_eligible && random.random_bool(probability));
+            self.reported_at.take_if(|_| !self.is_sampled);
         }
     }
 

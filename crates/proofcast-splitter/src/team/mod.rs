@@ -28,7 +28,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{DeliveryMode, MeshRole, Notice, Ping, Receipt, RosterState, Signal};
+use proofcast_proto::wire::{
+    DeliveryMode, MeshRole, Notice, Ping, RECEIPT_INTERVAL, Receipt, RosterState, Signal,
+};
 use proofcast_proto::{
     RenditionIndex, SealedBlock, SecretKey, SessionId, Slot, Time, TimerTable, millis,
 };
@@ -359,16 +361,18 @@ impl Team {
     /// Returns whether the member is a reporter. Samples are drawn at pings, so one that stops pinging
     /// must not stay in a sample.
     pub fn handle_receipts(&mut self, now: Time, slot: Slot, receipts: &[Receipt]) -> bool {
-        let reporter = (self.members.get(slot))
+        let reporter = (self.members.get_mut(slot))
             .filter(|member| member.is_sampled() && !member.liveness().is_silent(now));
+        let is_reporter = reporter.is_some();
         if let Some(member) = reporter {
+            member.record_receipts(now);
             self.turns.add_receipts(
                 slot,
                 receipts,
                 now - (member.round_trip() + self.queue_delay),
             );
         }
-        reporter.is_some()
+        is_reporter
     }
 
     /// Returns the first roster notices after a join or a move. With `resume`, it may hold only differences.
@@ -483,6 +487,7 @@ impl Team {
         if self.turns.has_mass_failure()
             && !self.was_congested(now)
             && self.mass_failure_checked_at < Some(now - liveness::MAX_PING_INTERVAL)
+            && self.have_reporters_stopped(now)
         {
             self.mass_failure_checked_at = Some(now);
             self.check_liveness(now);
@@ -586,6 +591,18 @@ impl Team {
                 session: member.session(),
                 signal: Signal::PingRequest,
             }));
+    }
+
+    /// Returns whether many reporters have stopped their receipts. Withholders and partitions fail turns without that.
+    fn have_reporters_stopped(&self, now: Time) -> bool {
+        let reporters = self.members.values().filter(|member| member.is_sampled());
+        let silences = reporters.filter_map(|member| Some(now - member.reported_at()?));
+        let silences =
+            Vec::from_iter(silences.filter(|silence| *silence < liveness::MAX_PING_INTERVAL));
+        let stopped = silences
+            .iter()
+            .filter(|silence| **silence > RECEIPT_INTERVAL * 5 / 2);
+        stopped.count() * 4 > silences.len()
     }
 
     /// Stops the turns of the members that have failed the liveness check of a mass failure, and the bursts to them.
