@@ -621,7 +621,8 @@ impl Team {
         let has_outage = slots.len() as f64 > self.members.len() as f64 * OUTAGE_RATIO;
         for slot in slots.into_iter().filter(|_| has_outage) {
             self.update_member(now, slot, |member| {
-                member.record_presence(now, Presence::Silent);
+                // Its silence began with the check, and must outlast a discount for congestion.
+                member.record_presence(now - OFFLINE_DELAY, Presence::Silent);
                 member.mark_offline();
             });
         }

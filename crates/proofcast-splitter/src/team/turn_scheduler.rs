@@ -167,7 +167,9 @@ impl TurnScheduler {
             .unwrap_or_else(|| plan_block(input));
         // A mesh without relays has only been presumed.
         if is_mesh && !previous.relays.is_empty() && plan.mode == DeliveryMode::Stripes {
+            // After a mass failure the mesh has no uplink for its backlog, and requests find whoever has.
             if context.now - *self.mesh_deficit_since.get_or_insert(context.now) < ROUTING_DURATION
+                && !self.tracker.has_mass_failure()
             {
                 plan = plan_mesh(true).unwrap_or(plan);
             }
