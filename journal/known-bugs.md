@@ -213,7 +213,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | **Missed promises** | | | | |
 | MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.2% on seed 8101. No expected failure, because a small team did not show it. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-2 | Promise 4 fails on a flooded downlink | **Impossible to fix**: the flood leaves less than the stream. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink` | [hostile-suppliers](hostile-suppliers.md) |
-| MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
+| MISS-3 | Promise 4 fails after a flushed 5 s stall | **Fixed** | `flushed_stall_leaves_every_viewer_99_percent` | [mesh-changes-to-stripes](mesh-changes-to-stripes.md) |
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | MISS-5 | Promise 4 fails in small VDSL teams under request floods | **Open** behind symmetric NATs. Without them, six seeds have 100%. | XF: `every_symmetric_nat_gets_the_stream_under_a_request_flood_and_cross_traffic` | [searching-for-attacks](searching-for-attacks.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open** around a failover and in the first seconds of a newcomer. | XF: `every_viewer_gets_the_stream_on_a_narrow_downlink` | [backlog-pacing](backlog-pacing.md), [delivery-regressions](delivery-regressions.md) |

@@ -57,3 +57,14 @@ The teams below have 100 members, of which 20 withhold, and such viewers have 3 
 |---|---|---|
 | 80% upload nothing | 100%; 7.6 | 99.2%; 55 |
 | 25% upload nothing | 99.9%; 0.4 | 100%; 5.2 |
+
+With the limit of 600 kb/s, the second team has 100% and 0.2 streams. The first has 99.5% and 14 on seed 1, which is worse than before and was not traced; an intermediate build had 99.7% and 100% on seeds 2 and 3.
+
+## What `lab search` found
+
+Both searches used 50 members and 24 s. Their worst candidates have no attackers.
+
+| Start | Candidates | Worst |
+|---|---|---|
+| `hostile_parents` and `mostly_phones` | About 40 | 30% error-free: an 8 Mb/s stream on uplinks of 231 kb/s, which cannot carry TCP's acknowledgments |
+| `hostile_parents` | 105 | 67% error-free, and 92% for the worst viewer: cross traffic, high loss, long delays and a power loss. 434058d has 92% on that seed, and both builds have 99.5% or more on two others. |
