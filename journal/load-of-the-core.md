@@ -2,7 +2,7 @@
 
 ## Problem
 200,000 viewers are about 40 groups, and `match_night`'s forgers then cause 1,300 bans a second. `scripts/core_load.py` runs three core nodes and that many edges, and `ban_load` submits the proofs.
-All figures are single runs of a `dev` build on a machine with a load of 60 to 140, so CPU shares are rough.
+The steps below are single runs of a `dev` build on a machine with a load of 60 to 140, so CPU shares are rough.
 
 The wrong guess was the directory. Its packets were linear, and at 40 groups its bytes were about 5% of the stream's. Nine tenths of the sealer's packets are the stream, one copy for each edge process.
 The terms that grew with the square were elsewhere:
@@ -27,6 +27,16 @@ The first four runs sent every proof to all three core nodes, as edges did befor
 | Batches of keys, and snapshots with 32 proofs | The sealers still alternated. A link passed 16 messages a turn of the main loop, and a batch from the store caused one message a ban, so heartbeats queued. |
 | 128 messages a turn, and no such messages | Stalls of up to 230 ms, and three changes of the epoch |
 | The same, with each proof sent to one core node | All confirmed at the edges, no change of the epoch, main threads at 39 to 46% |
+
+## On an idle machine
+e65ccb43 and d48381ec ran alternately on 32 cores, three times with bans and once without. Both got each proof at one core node. The output of some later runs was cut, so their ranges are of the nodes that it shows.
+
+| | Before | After |
+|---|---|---|
+| 40 groups, 1,300 bans a second: packets a second from a core node | 184,000 to 214,000 | 28,000 to 47,000 |
+| Its main thread | 100% | 74 to 77% |
+| Unconfirmed bans at an edge after 15 s | 581 to 3,041 | 0 |
+| Without bans, the sealer's packets a second at 40 and 80 groups | 35,800 and 73,100 | 34,400 and 69,300 |
 
 ## etcd
 A batch takes three round trips, and every core node writes the same bans. Nested transactions raise a batch from 120 to 960 bans, and a small rest goes with the next batch, because it won against full ones.

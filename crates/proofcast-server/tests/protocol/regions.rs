@@ -283,3 +283,21 @@ fn viewer_shares_a_team_of_another_region_only_while_no_team_can_open() {
     let mut events = network.splitter_events.iter();
     assert!(!events.any(|event| matches!(event, SplitterEvent::Moved { .. })));
 }
+
+/// See journal/regions.md.
+#[test]
+#[should_panic(expected = "known issue: the hosted team is merged into an empty one")]
+fn host_at_its_team_limit_gives_a_moved_team_the_index_of_its_empty_team() {
+    let mut network = start_site(&["east1", "west1"], 40, 1);
+    network.get_connection_address = |_| get_address(0);
+    network.add_viewers(12);
+    network.run_for(6_000);
+    network.splitter_events.clear();
+    network.stopped_indices.insert(3);
+    network.run_for(15_000);
+    let mut events = network.splitter_events.iter();
+    assert!(
+        !events.any(|event| matches!(event, SplitterEvent::Moved { .. })),
+        "known issue: the hosted team is merged into an empty one"
+    );
+}
