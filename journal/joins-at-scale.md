@@ -29,5 +29,13 @@ That exceeds 32 cores, so this test cannot show the target on one machine.
 A shard's profile is flat: 24% kernel, and no function above 5%, mostly cache misses in visits, rosters and sessions. A tenth was scans of the fallback's demands, which kept every requester for 20 s. Members with UDP now leave it with their demand.
 Skipping the visits of members without changes broke `wave_of_joins_enters_a_running_mesh_without_ending_it`, and was dropped without finding the cause.
 
-## Not run
-The runs of 200,000 were not repeated after the coordinator's fix, and no ratio to 8d62bb2 was measured: the quiet machine was in use.
+## After the coordinator's fix (ad555378)
+The same test, one run each. The ranges are over the three load processes whose reports were captured, of four.
+
+| Joins a second | Join p50; p99 | Incomplete joins at the end, of 50,000 | The real team's error-free seconds |
+|---|---|---|---|
+| 4,000 | 175 ms; 415 to 445 ms | 724 to 765 | 100% |
+| 10,000 | 1.3 s; 26 to 31 s | 756 to 5,171 | 100% |
+
+Both runs end with a SIGKILL of the splitter. About 730 joins stay incomplete even at 4,000 a second, as in the first runs, so the coordinator is not their cause. They are not traced, and the latencies cover completed joins only.
+The splitter's cores and memory were not captured, and no ratio to 8d62bb2 was measured.

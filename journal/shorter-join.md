@@ -66,6 +66,18 @@ Of 41 `join_wave` schedules of the overload campaign, 8 failed at 434058d and 6 
 There, six joins into a mesh of 43 cause about 290 control segments in a second, because each newcomer changes 32 rosters. `Cost::JOIN` counts 30 packets, so the gate's burst of 8 exceeds the 400 spare packets.
 Probes are then lost, and their senders connect. The next step is a cost that follows the measured notices for each join. `members_play_through_a_wave_of_joins` stays an expected failure.
 
+## At full size (ad555378, seed 1)
+The references with 150 members overstate the gain. These runs include the other changes of the day.
+
+| Scenario | Startup p95 before, ms | After |
+|---|---|---|
+| `match_night` | 1,355 | 1,377 |
+| `match_night_bounded` | 1,568 | 1,262 |
+
+Why the mesh did not improve is not traced.
+
+Of the overload campaign's 60 seeds from 71000, six fail. Seeds 71011 (`peer_outage`), 71032 and 71050 (`cache_outage`, a load ratio of 2.1) passed on an earlier build of the same day, and are not traced.
+
 ## Replaced tests
 | Old test | Now | Why |
 |---|---|---|
