@@ -84,4 +84,3 @@ and then dropped them at one instant.
 | A viewer with only a cache plays the lowest | The live document has no catalog, and only a splitter answers probes. |
 | A splitter without spare uplink answers no probe | Its viewers then stay at their first rendition. |
 | A member whose rendition leaves the ladder in mid-match gets no media | Core nodes with different `--rendition` lists are not detected. |
-| Fault campaigns have no ladder | Waves of switches during a failover or a group's loss have only a protocol test. |

@@ -21,6 +21,14 @@ A pong does: its block number would otherwise make the viewer accuse honest rela
 Down-switches have no budget, since their viewers cannot wait. Up-switches share the team's budget for moves, which therefore bounds a member that alternates.
 Members that have risen within 15 s get at most three quarters of it. A rendition opens no second team with an index that a lower one without a team needs.
 
+## A repeated interval
+A run across machines had 120 invalid chunks, which is one keyframe interval of the lowest rendition. `lab faults --kind ladder` reproduced that in 5 of 150 schedules.
+A late viewer had skipped a keyframe's first chunk and played others of it. Those hold no frame's start, so the gate still named the frame before, and accepted that keyframe in the new rendition.
+
+The gate now notes the block of such packets, and accepts only a keyframe that was produced later. On the local clock that left 2 of the 5: a new rendition's clock comes from an answer that has waited
+in the full downlink, and was 0.5 to 1.1 s late. So it compares the sealer's times within an epoch. It also no longer stays closed before a keyframe that a new epoch's overlapping block has played,
+which was found by reading. After both, 500 schedules played no invalid chunk. One had an expulsion of 5,016 ms (seed 112).
+
 ## Measured
 `final.toml`, seed 1, in `sim`: 714 viewers, 135 attackers, four renditions, and every viewer at its limit. No invalid chunk was played, no number was reused, and no expulsion was missed or wrongful.
 It fails on delivery, with 48% error-free seconds, for two reasons:

@@ -5,8 +5,9 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use anyhow::ensure;
 use proofcast_lab::campaign::{
     create_edge_outage_scenario, create_feed_partition_scenario, create_kickoff_scenario,
-    create_mixed_outage_scenario, create_overload_control_scenario, create_overload_scenario,
-    create_partition_scenario, create_scenario, create_site_loss_scenario, run_campaign,
+    create_ladder_scenario, create_mixed_outage_scenario, create_overload_control_scenario,
+    create_overload_scenario, create_partition_scenario, create_scenario,
+    create_site_loss_scenario, run_campaign,
 };
 use proofcast_lab::plan::Plan;
 use proofcast_lab::report::TimelineTable;
@@ -49,6 +50,8 @@ enum ScheduleKind {
     EdgeOutage,
     /// One of two regions loses all its hosts, alone or beside a fault of the store or of another host
     SiteLoss,
+    /// A takeover or the loss of a site, while falling downlinks make viewers switch renditions
+    Ladder,
     /// Partitions, pauses, restarts and drains of up to a minute, also before the first viewer joins
     Partition,
     /// Splitters that are cut off from each other lose their feeds, or lag
@@ -65,6 +68,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let create_scenario = match arguments.kind {
         ScheduleKind::Takeover => create_scenario,
         ScheduleKind::Outage => create_mixed_outage_scenario,
+        ScheduleKind::Ladder => create_ladder_scenario,
         ScheduleKind::SiteLoss => create_site_loss_scenario,
         ScheduleKind::EdgeOutage => create_edge_outage_scenario,
         ScheduleKind::Partition => create_partition_scenario,

@@ -1,6 +1,7 @@
 //! A fault-injection campaign: many seeded random schedules of server faults, in the simulator.
 
 mod edge_outage;
+mod ladder;
 mod long_outage;
 mod outage;
 mod overload;
@@ -15,6 +16,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 pub use edge_outage::create_edge_outage_scenario;
+pub use ladder::create_ladder_scenario;
 pub use long_outage::create_mixed_outage_scenario;
 pub use outage::create_outage_scenario;
 pub use overload::{create_overload_control_scenario, create_overload_scenario};

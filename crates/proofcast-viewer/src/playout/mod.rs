@@ -651,7 +651,7 @@ impl Playout {
         let bytes = media.slice((start - positions.start) as usize..);
         self.landmarks.record_packets(block, start, &bytes);
         self.gap_search = None;
-        self.gate.record_media(&bytes);
+        self.gate.record_media(&bytes, block, follows_gap);
         let epoch = number.epoch();
         if std::mem::replace(&mut self.played_epoch, epoch) != epoch {
             let has_new_source = self.epoch_entry.epoch == epoch && self.epoch_entry.has_new_source;

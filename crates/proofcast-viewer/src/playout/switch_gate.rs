@@ -1,15 +1,33 @@
 //! Ends the output of one rendition before a keyframe, and begins that of another at one.
 
-use proofcast_media::{FrameTime, MAX_KEYFRAME_DISTANCE, ResumePoint, VideoStart};
-use proofcast_proto::Time;
+use std::time::Duration;
 
+use proofcast_media::{FrameTime, MAX_KEYFRAME_DISTANCE, ResumePoint, VideoStart};
+use proofcast_proto::{Epoch, Time, millis};
+
+use super::media_order::MAX_BLOCK_SPAN;
 use crate::block_buffer::Block;
+
+/// A rendition's local times derive from the answer to the switch, which a full downlink delays by up to this long.
+const MAX_CLOCK_ERROR: Duration = millis(2_000);
 
 #[derive(Default)]
 pub(super) struct SwitchGate {
     state: GateState,
     /// Of any rendition.
     last_played_frame: Option<FrameTime>,
+    /// The last played block, while no frame has begun since a gap. Its packets can be the rest of a
+    /// keyframe, which `last_played_frame` precedes.
+    unknown_frame: Option<ProductionTime>,
+}
+
+/// When a block's media reached the sealer.
+#[derive(Clone, Copy)]
+struct ProductionTime {
+    /// All renditions of an epoch have the same clock.
+    epoch: Epoch,
+    sealer_time: Time,
+    local_time: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,8 +83,16 @@ impl SwitchGate {
             .map_or(GateState::Open, |point| GateState::Opening(point, now));
     }
 
-    pub fn record_media(&mut self, packets: &[u8]) {
-        self.last_played_frame = FrameTime::find_last(packets).or(self.last_played_frame);
+    /// Records played `packets` of `block`.
+    pub fn record_media(&mut self, packets: &[u8], block: &Block, follows_gap: bool) {
+        let frame = FrameTime::find_last(packets);
+        let is_unknown = frame.is_none() && (follows_gap || self.unknown_frame.is_some());
+        self.unknown_frame = ProductionTime::from_block(block).filter(|_| is_unknown);
+        self.last_played_frame = frame.or(self.last_played_frame);
+        // A new epoch's block that overlaps the played ones passes no check, and can have the keyframe.
+        if matches!(self.state, GateState::Closed(_)) {
+            self.state = GateState::Closing;
+        }
     }
 
     pub fn check_block(&mut self, block: &Block, is_overdue: bool) -> GateDecision {
@@ -86,7 +112,11 @@ impl SwitchGate {
                 (self.state, GateDecision::Wait)
             }
             (GateState::Opening(point, _), Some(time))
-                if is_whole && point.allows_keyframe(time) =>
+                if is_whole
+                    && point.allows_keyframe(time)
+                    && self
+                        .unknown_frame
+                        .is_none_or(|played| played.precedes(block)) =>
             {
                 match point == ResumePoint::BeforeKeyframe(time) {
                     true => (GateState::Open, GateDecision::Play),
@@ -105,5 +135,76 @@ impl SwitchGate {
         };
         self.state = state;
         decision
+    }
+}
+
+impl ProductionTime {
+    fn from_block(block: &Block) -> Option<Self> {
+        let header = block.manifest()?.header();
+        Some(Self {
+            epoch: header.block.epoch(),
+            sealer_time: header.sealed_at - millis(header.age_ms.into()),
+            local_time: block.get_produced_at(),
+        })
+    }
+
+    /// Returns whether `block`, which is of another rendition, certainly has later media.
+    fn precedes(self, block: &Block) -> bool {
+        Self::from_block(block).is_some_and(|other| match self.epoch == other.epoch {
+            true => other.sealer_time - self.sealer_time > MAX_BLOCK_SPAN,
+            false => other.local_time - self.local_time > MAX_CLOCK_ERROR,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofcast_media::{DEMO_CLIP, PACKET_SIZE};
+    use proofcast_proto::CHUNK_SIZE;
+
+    use super::*;
+    use crate::test_support::{Fixture, create_block, get_block_id, get_time, seal_block};
+
+    const KEYFRAME_SIZE: usize = 2 * CHUNK_SIZE;
+
+    /// Returns a fixture whose block `n` begins with the clip's second keyframe, and was sealed at `n` seconds.
+    fn create_keyframe_blocks() -> (Fixture, &'static [u8]) {
+        let is_keyframe =
+            |media: &&[u8]| matches!(VideoStart::classify([*media]), VideoStart::Keyframe(_));
+        let windows = DEMO_CLIP.windows(KEYFRAME_SIZE).step_by(PACKET_SIZE);
+        let keyframe = windows.skip(100).find(is_keyframe).unwrap();
+        let mut fixture = Fixture::new(0);
+        for sequence in 0..2 {
+            let header = create_block(sequence, u64::from(sequence) * 1_000).header;
+            fixture.store_block(&seal_block(header, keyframe.to_vec()), 0b11);
+        }
+        (fixture, keyframe)
+    }
+
+    #[test]
+    fn keyframe_of_which_only_the_rest_has_played_is_skipped_in_the_next_rendition() {
+        let (fixture, keyframe) = create_keyframe_blocks();
+        let [first, later] =
+            [0, 1].map(|sequence| fixture.blocks.get_block(get_block_id(sequence)).unwrap());
+        let mut gate = SwitchGate::default();
+        gate.record_media(&DEMO_CLIP[..CHUNK_SIZE], first, false);
+        gate.record_media(&keyframe[CHUNK_SIZE..], first, true);
+        gate.start_opening(get_time(0));
+        assert_eq!(gate.check_block(first, false), GateDecision::Skip);
+        assert_eq!(gate.check_block(later, false), GateDecision::PlayAfterGap);
+    }
+
+    #[test]
+    fn keyframe_that_has_played_past_a_closed_gate_is_skipped_in_the_next_rendition() {
+        let (fixture, keyframe) = create_keyframe_blocks();
+        let (block, mut gate) = (
+            fixture.blocks.get_block(get_block_id(0)).unwrap(),
+            SwitchGate::default(),
+        );
+        gate.set_closing(true);
+        assert_eq!(gate.check_block(block, false), GateDecision::Wait);
+        gate.record_media(keyframe, block, false);
+        gate.start_opening(get_time(0));
+        assert_eq!(gate.check_block(block, false), GateDecision::Skip);
     }
 }
