@@ -69,8 +69,9 @@ playlists are not aligned, so a packager made for ladders may serve it better. I
 The checker charged a team whose last members left it after a miss with the rest of the run. It now takes their next verified chunk in any team
 (`check/failover.rs`). That probably explains the 27 s, but that seed was not run again.
 
-In both runs the slowest expulsions had one pattern, whose cause is unknown: just after a keyframe, one cable viewer that had joined in mid-run kept three forgers,
-and then dropped them at one instant.
+In both runs the slowest expulsions had one pattern: just after a keyframe, one cable viewer that had joined in mid-run kept three forgers,
+and then dropped them at one instant. The probable cause, from reading only: the forgers switched at that keyframe and were banned in their new team. Their old neighbors
+get no expulsion, only a routine roster delta, whose loss is repaired at their next ping, up to 3.2 s later. Making that delta urgent in `Shard::start_transfer` should repair it.
 
 ## What remains
 | Work | Detail |
