@@ -11,6 +11,10 @@ use tokio::task::JoinSet;
 
 use super::{ShapedNetwork, Transport};
 
+/// As many as a viewer keeps. Further ones wait for the end of those that it has abandoned, which
+/// would otherwise use up the descriptors of a swarm that lacks CPU.
+const MAX_CONNECTION_COUNT: usize = 8;
+
 /// An HTTP cache that the lab does not run.
 pub struct Cache {
     pub address: SocketAddr,
@@ -26,8 +30,8 @@ pub struct CacheProxy {
 }
 
 impl Cache {
-    /// The proxy's listener, and three sockets for each of a viewer's 8 connections.
-    pub const DESCRIPTORS_PER_VIEWER: usize = 25;
+    /// The proxy's listener, and three sockets for each of a viewer's connections.
+    pub const DESCRIPTORS_PER_VIEWER: usize = 1 + 3 * MAX_CONNECTION_COUNT;
 
     /// Fails for an HTTPS `url`, whose certificate would not match the proxy's address.
     pub async fn resolve_url(url: &CdnUrl) -> anyhow::Result<Self> {
@@ -69,6 +73,9 @@ async fn accept_connections(
     while let Ok((client, _)) = listener.accept_stream().await {
         while connections.try_join_next().is_some() {}
         connections.spawn(forward_connection(client, network.clone(), cache_address));
+        if connections.len() == MAX_CONNECTION_COUNT {
+            connections.join_next().await;
+        }
     }
 }
 
