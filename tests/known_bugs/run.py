@@ -2,7 +2,7 @@
 
 A script drives real processes, and its header gives the promise, the trigger and the cause. It exits 1 while
 its bug exists, 0 once the product is right, and 2 on a setup error. CONTROL=1 leaves the trigger out.
-A fix replaces the script with a regression test, and removes the bug from the README's known issues.
+A fix replaces the script with a regression test, and removes the bug from docs/known-issues.md.
 
 Usage: PROOFCAST_BINARY=PATH run.py [NAME...]
 It needs root for network namespaces, and the browser package in PROOFCAST_WEB (default target/web).
