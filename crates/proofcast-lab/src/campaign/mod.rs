@@ -89,6 +89,36 @@ pub fn run_campaign(
     summary
 }
 
+/// Runs `scenario` once with each of `run_seeds`, which change the network and not the faults.
+#[cfg(test)]
+pub(crate) fn run_with_seeds(
+    scenario: &Scenario,
+    run_seeds: impl IntoIterator<Item = u64>,
+) -> Vec<Report> {
+    scenario.validate().unwrap();
+    let thread_count = std::thread::available_parallelism().unwrap();
+    std::thread::scope(|scope| {
+        let mut pool = OrderedPool::new(scope, thread_count, move |seed| {
+            let mut scenario = scenario.clone();
+            scenario.seed = seed;
+            run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {})
+        });
+        run_seeds.into_iter().for_each(|seed| pool.submit_job(seed));
+        Vec::from_iter(std::iter::from_fn(|| pool.receive_output()))
+    })
+}
+
+/// Asserts that the run is complete and meets every criterion of a promise.
+#[cfg(test)]
+pub(crate) fn assert_promises_hold(report: &Report) {
+    let breaks_promise = (report.criteria.iter())
+        .any(|result| result.criterion.promise.is_some() && result.fails_run());
+    assert!(
+        !breaks_promise && report.partial_reasons.is_empty(),
+        "{report}"
+    );
+}
+
 /// Returns the criteria of the five promises.
 pub(crate) fn list_promise_criteria() -> Vec<Criterion> {
     toml::from_str::<Criteria>(include_str!("promises.toml"))

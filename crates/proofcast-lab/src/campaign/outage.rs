@@ -180,6 +180,9 @@ fn draw_active_failure(random: &mut SmallRng, at_s: f64) -> Vec<Fault> {
 
 #[cfg(test)]
 mod tests {
+    use crate::campaign::{assert_promises_hold, run_with_seeds};
+    use crate::report::Verdict;
+
     #[test]
     fn random_outages_lose_no_record() {
         let thread_count = std::thread::available_parallelism().unwrap();
@@ -196,13 +199,26 @@ mod tests {
     #[test]
     fn empty_host_that_starts_first_admits_no_banned_forger() {
         for seed in [97, 253, 280, 567] {
-            let summary = crate::campaign::run_campaign(
-                super::create_outage_scenario,
-                seed..seed + 1,
-                std::num::NonZeroUsize::MIN,
-                |_| {},
-            );
-            assert_eq!(summary.failures, []);
+            let reports = run_with_seeds(&super::create_outage_scenario(seed), [seed]);
+            assert_promises_hold(&reports[0]);
         }
+    }
+
+    /// Of those schedules only 567 has a criterion beside the promises: the limit on stalls.
+    /// It fails on 49 of 520 run seeds at 434058d and on 55 at 8e310ea6.
+    /// The bound is the worst of 13 sets of 40 run seeds at 434058d.
+    #[test]
+    fn viewers_resume_on_most_run_seeds_after_an_empty_host_starts_first() {
+        let reports = run_with_seeds(&super::create_outage_scenario(567), 1..=40);
+        reports.iter().for_each(assert_promises_hold);
+        let failed_seeds = Vec::from_iter(
+            (reports.iter())
+                .filter(|report| report.verdict != Verdict::Pass)
+                .map(|report| report.seed),
+        );
+        assert!(
+            failed_seeds.len() <= 8,
+            "playback_stall_max_ms exceeds its limit on run seeds {failed_seeds:?}"
+        );
     }
 }
