@@ -126,14 +126,16 @@ fn outage_that_outlasts_the_sessions_is_reported_after_the_rejoin() {
 
 #[test]
 fn heavy_loss_is_reported_once_across_a_failover_that_follows_an_acknowledgement() {
-    check_reports_across_a_failover(BLOCK_INTERVAL_MS, is_lost_content);
+    for delay_ms in [0, 200, 400, 600] {
+        check_reports_across_a_failover(delay_ms, BLOCK_INTERVAL_MS, is_lost_content);
+    }
 }
 
 /// Known bug: a gap of whole seconds counts one more, because a viewer knows its edges only to a block.
 #[test]
 #[should_panic(expected = "the errored seconds differ from the truth")]
 fn four_gaps_are_reported_to_within_one_second() {
-    check_reports_across_a_failover(0, is_lost_content);
+    check_reports_across_a_failover(0, 0, is_lost_content);
 }
 
 fn is_lost_content(datagram: &SentDatagram) -> bool {
@@ -144,13 +146,27 @@ fn is_lost_content(datagram: &SentDatagram) -> bool {
 #[test]
 #[should_panic(expected = "the reported seconds differ")]
 fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
-    check_reports_across_a_failover(BLOCK_INTERVAL_MS, |datagram| {
+    check_reports_across_a_failover(0, BLOCK_INTERVAL_MS, |datagram| {
         is_lost(datagram) || matches!(datagram.message, Message::Signal(Signal::Pong(_)))
     });
 }
 
+/// A splitter sends a pong one step after the ping, so this runs up to the end of a step without pings.
+fn run_until_pings_are_answered(network: &mut Network) {
+    let is_ping = |sent: &SentDatagram| matches!(sent.message, Message::Signal(Signal::Ping(_)));
+    for _ in 0..20 {
+        let first_index = network.datagrams.len();
+        network.run_for(STEP_MS);
+        if !network.datagrams[first_index..].iter().any(is_ping) {
+            return;
+        }
+    }
+    panic!("each of 20 consecutive steps has a ping");
+}
+
 /// The last second exceeds the longest delay between two pings that go unanswered.
 fn check_reports_across_a_failover(
+    failover_delay_ms: u64,
     margin_ms: u64,
     is_lost_in_last_second: fn(&SentDatagram) -> bool,
 ) {
@@ -160,7 +176,8 @@ fn check_reports_across_a_failover(
     network.drops_connection_attempts = true;
     network.run_for(7_000);
     network.is_dropped = is_lost_in_last_second;
-    network.run_for(1_000);
+    network.run_for(1_000 + failover_delay_ms - STEP_MS);
+    run_until_pings_are_answered(&mut network);
     network.active_index = 1;
     network.is_dropped = |datagram| is_lost(datagram) || is_for_first_splitter(datagram);
     network.run_for(8_000);

@@ -79,9 +79,8 @@ fn isolated_standby_stalls_no_viewer_with_a_lagging_active_feed() {
     );
 }
 
-/// The group has no members yet, so its standby becomes active after 1 s.
+/// The group has no members yet, and the store shows its standby that the leader runs.
 #[test]
-#[should_panic(expected = "activation_count")]
 fn cut_between_splitters_causes_no_takeover_with_a_lagging_feed() {
     run_scenario(
         |seed| create_with_limit(seed, Metric::ActivationCount, 0.0),
