@@ -42,6 +42,7 @@ At 5 Mb/s the announcements alone take 0.6 s, and all precede the first turn. On
 
 ## Wrong guesses and failures
 - **Viewers with UDP can leave after three empty blocks, and the others later.** The sealer that they had left then never got its repair, and the viewers without UDP lost the gap (seed 2534). The trial now uses the same rule.
+- **That trial also began while the splitter heard a standby with a feed.** A cut-off third process then became active (partition seed 144). Such a splitter now waits the full 1 s.
 - **Let new bytes share the segment of a retransmission.** It saves 54 bytes for each member in a takeover, and changed two marginal scenarios for the worse. It was removed.
 - **Triple the offer's timeout for 1.5 s after a late heartbeat.** In overload seed 3046 the first stall already causes the takeover, and the two splitters then alternate as before. It was removed.
 

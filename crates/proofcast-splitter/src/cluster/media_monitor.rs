@@ -59,7 +59,8 @@ impl MediaMonitor {
     }
 
     /// Returns whether members should try the group's other processes now, because this one has no media.
-    pub fn poll_redirect(&mut self, now: Time) -> bool {
+    /// Empty blocks hasten that only without `has_other_feed`, because another feed can still fill the gap.
+    pub fn poll_redirect(&mut self, now: Time, has_other_feed: bool) -> bool {
         let interval = (self.run).map_or(MAX_REDIRECT_INTERVAL, |(_, last_at)| {
             (self.redirected_at - last_at).min(MAX_REDIRECT_INTERVAL)
         });
@@ -69,7 +70,8 @@ impl MediaMonitor {
             interval
         };
         let is_starved = (self.run).is_none_or(|(_, last_at)| {
-            Acceptance::is_starved(now, last_at, Some(self.block_at).filter(|_| !self.is_slow))
+            let block_at = Some(self.block_at).filter(|_| !self.is_slow && !has_other_feed);
+            Acceptance::is_starved(now, last_at, block_at)
         });
         let is_due = is_starved && now - self.redirected_at >= interval;
         if is_due {

@@ -333,7 +333,9 @@ impl Cluster {
         };
         let server_indices = Vec::from_iter(self.config.list_other_servers().filter(is_silent));
         let has_served = now - self.resumed_at >= Acceptance::MEDIA_TIMEOUT;
-        (has_served && !server_indices.is_empty() && self.media.poll_redirect(now))
+        let has_other_feed = (self.servers.list_heartbeats(now))
+            .any(|(_, heartbeat)| heartbeat.state.readiness == Readiness::Ready);
+        (has_served && !server_indices.is_empty() && self.media.poll_redirect(now, has_other_feed))
             .then_some(server_indices)
     }
 
