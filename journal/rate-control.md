@@ -71,12 +71,14 @@ The checker charged a team whose last members left it after a miss with the rest
 
 In both runs the slowest expulsions had one pattern: just after a keyframe, one cable viewer that had joined in mid-run kept three forgers,
 and then dropped them at one instant. The probable cause, from reading only: the forgers switched at that keyframe and were banned in their new team. Their old neighbors
-get no expulsion, only a routine roster delta, whose loss is repaired at their next ping, up to 3.2 s later. Making that delta urgent in `Shard::start_transfer` should repair it.
+get no expulsion, only a routine roster delta, whose loss is repaired at their next ping, up to 3.2 s later.
+An urgent delta would change every switch, and the members that follow bulletins get none. Instead `MoveLog` remembers each switch for 5 s, and a ban is announced to the former team too.
+It also repeats the last 5 s of bans to a team that arrives from a lost group. Seed 112 of `lab faults --kind ladder` fell from 5,016 to 2,795 ms. Each case has a protocol test; `final.toml` has not been run since.
 
 ## What remains
 | Work | Detail |
 |---|---|
-| The late expulsions above | They can break promise 2. |
+| The late expulsions above | Confirm the fix at full size. |
 | A fall to under 1.25 times the bitrate | The lag reaches 1 to 1.7 s by the keyframe, and the switch adds two round trips and the queue. The splitter could stop its pushes at that keyframe, and send the new rendition's first blocks with its answer. |
 | Strong viewers relay a second rendition | Only they have open NATs. Without them the broadcaster sends `final.toml`'s cellular viewers all their 250 Mb/s, which is 8% of all stream bytes, so an offload of 95% is impossible. After the eastern region's loss, one host of 250 Mb/s cannot push to all of them. |
 | Bitrates in a stream's first 4 s | They are unknown, so an audience that waits for the start begins at its limit. |

@@ -5,10 +5,10 @@ use proofcast_proto::{ContentKind, DatagramOutcome};
 use proofcast_splitter::Limits;
 use proofcast_viewer::lab::ViewerHooks;
 
-use crate::network::{Network, create_identity};
+use crate::network::{Network, SentDatagram, create_identity};
 
 const MEMBER_COUNT: usize = 48;
-const FORGER: usize = 1;
+pub const FORGER: usize = 1;
 
 #[test]
 fn bulletins_alone_expel_a_forger_also_after_a_takeover() {
@@ -50,7 +50,7 @@ fn start_mesh() -> Network {
     network
 }
 
-fn send_forgery(network: &mut Network) {
+pub fn send_forgery(network: &mut Network) {
     let (block, _) = network.list_blocks()[0];
     network.run_for(200);
     network.datagrams.clear();
@@ -62,12 +62,26 @@ fn send_forgery(network: &mut Network) {
 
 /// Counts the other viewers whose rosters list the forger.
 fn count_holders(network: &Network) -> usize {
-    let peer_id = create_identity(FORGER).public_key();
+    count_holders_of(network, FORGER)
+}
+
+/// Counts the other viewers whose rosters list the viewer `forger_index`.
+pub fn count_holders_of(network: &Network, forger_index: usize) -> usize {
+    let peer_id = create_identity(forger_index).public_key();
     let holders = network.viewers.iter().enumerate().filter(|(index, node)| {
-        *index != FORGER
+        *index != forger_index
             && (node.viewer.list_teammates()).any(|(_, entry)| entry.peer_id == peer_id)
     });
     holders.count()
+}
+
+pub fn has_roster_change(datagram: &SentDatagram) -> bool {
+    (datagram.notices.iter()).any(|notice| {
+        matches!(
+            notice,
+            Notice::Expel(_) | Notice::Roster(_) | Notice::Mesh(_)
+        )
+    })
 }
 
 /// Counts the expulsions and the changes of the mesh that went on a control stream.

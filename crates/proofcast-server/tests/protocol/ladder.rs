@@ -12,6 +12,7 @@ use proofcast_splitter::{
 use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{RenditionReason, ViewerEvent, ViewerProtocol, ViewerState};
 
+use crate::bulletins::{count_holders_of, has_roster_change};
 use crate::network::*;
 
 const NAMES: [&str; 3] = ["low", "mid", "high"];
@@ -411,6 +412,53 @@ fn genuine_chunk_of_another_rendition_is_proven_and_banned_in_all() {
             .contains(&ViewerEvent::Refused(wire::Refusal::Banned))
     );
     assert_eq!(network.list_gapless_renditions(victim), [2]);
+}
+
+#[test]
+fn former_team_expels_a_forger_that_switched_just_before_its_ban() {
+    let mut network = LadderNetwork::start(&[CORE], 3 * TEAM_SIZE, |_| {});
+    let (forger, victim) = (3, 1);
+    network.run_for(4_000);
+    // The former team loses each routine delta and its retransmissions, unless an expulsion shares the segment.
+    network.is_dropped = |datagram| {
+        let index = get_node_index(datagram.destination);
+        let has_expulsion =
+            (datagram.notices.iter()).any(|notice| matches!(notice, Notice::Expel(_)));
+        index.is_multiple_of(3) && index != 3 && has_roster_change(datagram) && !has_expulsion
+    };
+    network.set_limit(forger, 1);
+    let has_switched = (0..150).any(|_| {
+        network.run_for(FRAME_INTERVAL_MS);
+        network.splitters[0].get_status(network.now).renditions[0].viewer_count < TEAM_SIZE
+    });
+    assert!(has_switched);
+    network.run_for(480);
+    let bursts = (network.datagrams.iter().rev()).filter(|datagram| {
+        datagram.is_burst() && datagram.destination == get_viewer_address(victim)
+    });
+    let number = (bursts.filter_map(|datagram| datagram.message.content()))
+        .filter(|content| content.kind() == ContentKind::Chunk && content.number().index() == 0)
+        .nth(1)
+        .unwrap()
+        .number();
+    let epoch = network.viewers[victim].viewer.epoch().unwrap();
+    let content = Content::new(
+        epoch.stream(),
+        ContentKind::Chunk,
+        number,
+        b"forged"[..].into(),
+    );
+    let forgery = Message::Relay {
+        signature: RelayStatement::new(&content).sign(epoch, &create_identity(forger)),
+        content,
+        purpose: Purpose::Burst,
+    };
+    let outcome = network.send_to_viewer(forger, victim, &forgery);
+    assert_eq!(outcome, DatagramOutcome::Forged);
+    assert!(count_holders_of(&network, forger) > TEAM_SIZE);
+    network.run_for(800);
+    assert_eq!(network.list_banned_peers().len(), 1);
+    assert_eq!(count_holders_of(&network, forger), 0);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use proofcast_proto::{BlockId, DatagramOutcome};
 use proofcast_splitter::{Command, SplitterConfig, SplitterStatus, StoreEvent};
 use proofcast_viewer::{PeerTransport, ViewerConfig, ViewerEvent, ViewerProtocol};
 
+use crate::bulletins::{FORGER, count_holders_of, has_roster_change, send_forgery};
 use crate::network::*;
 
 /// The longest pause of a moved viewer's output.
@@ -139,6 +140,21 @@ fn teams_of_a_lost_group_spread_over_the_others_without_a_join_or_a_lost_peer() 
             assert!(modes.map(|team| team.mode).eq([expected_mode]));
         }
     }
+}
+
+#[test]
+fn host_repeats_an_expulsion_that_was_lost_with_the_group() {
+    let mut network = start_site(14, |_, _| {}, |_| {});
+    network.is_dropped = has_roster_change;
+    send_forgery(&mut network);
+    network.run_for(400);
+    assert_eq!(network.list_banned_peers().len(), 1);
+    assert!(count_holders_of(&network, FORGER) >= 12);
+    network.stopped_indices.extend(LOST_INDICES);
+    network.is_dropped = |_| false;
+    // The rosters are compared only 2 s after the move.
+    network.run_for(2_000);
+    assert_eq!(count_holders_of(&network, FORGER), 0);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng};
 pub use self::hosting::MovePath;
 pub use self::maintenance::MaintenanceInput;
 pub use self::renditions::RenditionSwitch;
+use super::bans::MoveLog;
 use super::connection_table::ConnectionTable;
 use super::controller::Applicant;
 use super::member_table::MemberTable;
@@ -41,6 +42,7 @@ pub struct Membership {
     redirects: RedirectLimiter,
     remote_sessions: RemoteSessions,
     newcomers: Newcomers,
+    moves: MoveLog,
     token_key: MoveTokenKey,
     seal_key: AccountSealKey,
     random: StdRng,
@@ -57,6 +59,7 @@ impl Membership {
             redirects: RedirectLimiter::default(),
             remote_sessions: RemoteSessions::default(),
             newcomers: Newcomers::default(),
+            moves: MoveLog::default(),
             token_key: MoveTokenKey::new(&config.placement_secret, config.stream),
             seal_key: AccountSealKey::new(&config.key),
             random: StdRng::from_seed(seed),
@@ -73,6 +76,10 @@ impl Membership {
 
     pub fn placement(&self) -> &Placement {
         &self.placement
+    }
+
+    pub fn moves_mut(&mut self) -> &mut MoveLog {
+        &mut self.moves
     }
 
     pub fn remote_sessions_mut(&mut self) -> &mut RemoteSessions {

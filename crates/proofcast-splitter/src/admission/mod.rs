@@ -643,8 +643,8 @@ impl Admission {
                 }
             }
         }
-        let members = self.membership.members();
-        (self.enforcer).announce_expulsions(now, self.is_active, &self.records, members, outbox);
+        let membership = &mut self.membership;
+        (self.enforcer).announce_expulsions(now, self.is_active, &self.records, membership, outbox);
     }
 
     fn apply_record(&mut self, now: Time, record: DurableRecord, outbox: &mut Outbox) {

@@ -23,13 +23,18 @@ impl Team {
     /// Tells the members that may hold one of the proven forgers `peer_ids`.
     pub fn announce_expulsions(&mut self, now: Time, peer_ids: &[PeerId]) {
         let neighbors = std::mem::take(&mut self.forger_neighbors);
+        // The neighbors of a forger that was not expelled from this team are unknown.
+        let has_former_member =
+            !(peer_ids.iter()).all(|peer_id| self.roster.mesh().has_removal(*peer_id));
         let delay = self
             .roster
             .defer_expulsions(now, peer_ids, self.members.len());
         let slots = self.members.iter().map(|(slot, _)| slot).filter(|slot| {
             !self.roster.mesh().gets_bulletins(*slot)
                 && (delay.is_zero() || self.roster.has_snapshot(*slot))
-                && (neighbors.contains(slot) || !self.roster.sees_only_neighbors(*slot))
+                && (has_former_member
+                    || neighbors.contains(slot)
+                    || !self.roster.sees_only_neighbors(*slot))
         });
         self.send_expulsions(peer_ids, &Vec::from_iter(slots));
         self.roster.mesh_mut().record_expulsions(now, peer_ids);

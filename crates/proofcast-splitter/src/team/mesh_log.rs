@@ -137,6 +137,11 @@ impl MeshLog {
         self.removal_version = self.version;
     }
 
+    /// Returns whether [`Self::record_removal`] has been called for `peer_id` recently.
+    pub fn has_removal(&self, peer_id: PeerId) -> bool {
+        (self.expelled.iter()).any(|expulsion| expulsion.peer_id == peer_id)
+    }
+
     /// Announces proven forgers to the members for which [`Self::gets_bulletins`] holds.
     pub fn record_expulsions(&mut self, now: Time, peer_ids: &[PeerId]) {
         if !self.is_publishing {

@@ -12,7 +12,7 @@ use crate::cluster::estimate_takeover_duration;
 const RETENTION: Duration = millis(3_000);
 
 /// A fifth of a full team fits. More would delay the media at the busiest moment of a takeover.
-const MAX_RETAINED_COUNT: usize = 128;
+pub const MAX_RETAINED_COUNT: usize = 128;
 
 #[derive(Default)]
 pub struct ExpulsionQueue {

@@ -3,6 +3,7 @@
 
 mod ban_debts;
 mod expulsion_queue;
+mod move_log;
 mod report_queue;
 
 use proofcast_cluster::records::{EvidenceOrigin, RecordInput, RecordSet};
@@ -14,6 +15,7 @@ use proofcast_proto::{AccountId, BlockId, PeerId, PerRendition, Proof, SessionId
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
 use self::expulsion_queue::ExpulsionQueue;
+pub use self::move_log::MoveLog;
 use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
 use super::member_table::{MemberTable, RelaySource};
 use super::membership::Membership;
@@ -276,16 +278,20 @@ impl BanEnforcer {
         now: Time,
         is_active: bool,
         records: &RecordSet,
-        members: &MemberTable,
+        membership: &mut Membership,
         outbox: &mut Outbox,
     ) {
+        let former_members = membership.moves_mut().poll_forgers(now);
+        let members = membership.members();
         let batch =
             self.expulsions
                 .poll_batch(now, is_active, records.bans(), members.member_count());
         for peer_id in batch.expelled_peers {
             outbox.push_event(SplitterEvent::Expelled { peer_id });
         }
-        for (team_index, peer_ids) in batch.forgers_by_team {
+        for (team_index, peer_ids) in (batch.forgers_by_team.into_iter())
+            .chain(former_members.into_iter().filter(|_| is_active))
+        {
             if team_index < members.teams().len() {
                 outbox.send_to_shard(ShardInput::AnnounceExpulsions {
                     team_index,
@@ -378,6 +384,10 @@ impl BanEnforcer {
                 .find_record(key.peer_id)
                 .map(|record| record.session),
         );
+        if !key.is_pardon {
+            let is_member = members.find_record(key.peer_id).is_some();
+            (membership.moves_mut()).record_ban(now, key.peer_id, is_member);
+        }
         for session in sessions {
             if let Some(location) = membership.members().get_location(session)
                 && let Some(record) = membership.members().get_record_at(location)

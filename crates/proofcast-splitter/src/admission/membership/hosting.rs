@@ -44,6 +44,7 @@ impl Membership {
             self.remove_member(now, session, None, outbox);
         }
         (self.placement.arrivals).record_claim(now, &claim, location.team_index);
+        self.moves.record_arrival(now, location.team_index);
         self.allocate_teams(
             self.members.teams().len().max(location.team_index + 1),
             outbox,

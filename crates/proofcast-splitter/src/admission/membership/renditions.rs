@@ -112,6 +112,9 @@ impl Membership {
     }
 
     pub fn apply_switch(&mut self, now: Time, switch: RenditionSwitch, outbox: &mut Outbox) {
+        if let Some(location) = self.members.get_location(switch.record.session) {
+            (self.moves).record_switch(now, switch.record.peer_id, location.team_index);
+        }
         let team_index = self.vacate_slot(now, switch.assignment, outbox);
         self.move_member(now, switch.record, team_index, outbox);
     }
