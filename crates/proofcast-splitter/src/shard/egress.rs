@@ -388,7 +388,12 @@ impl EgressScheduler {
                 byte_count.min(self.rate_kbps as usize * MAX_CATCH_UP.as_millis() as usize / 8);
             self.essential_meter.record_bytes(now, byte_count);
             self.unpaced_meter.record_bytes(now, byte_count);
+            // The spread rate is sized for the members' media, and subscribers can take many times that.
+            let throttle = self.throttle.clone();
             self.record_wire_bytes(now, byte_count);
+            if self.link.throttle_kbps.is_none() {
+                self.throttle = throttle;
+            }
             let spare_share = f64::from(self.get_spare_kbps(now)) / f64::from(self.rate_kbps);
             // A standby's copy of the stream and the handshakes can take half of a narrow uplink.
             let unpaced_share =
@@ -667,6 +672,18 @@ mod tests {
         }
         assert_eq!((sent_times_ms.len(), sent_times_ms[0]), (100, 0));
         assert!((80..=100).contains(&sent_times_ms[99]), "{sent_times_ms:?}");
+    }
+
+    #[test]
+    fn backlog_of_a_subscriber_delays_no_reply_on_a_fast_uplink() {
+        let mut egress = EgressScheduler::new(10_000_000);
+        egress.set_min_spread_rate(24_000);
+        // 12 s of a stream of 3 Mb/s, which the uplink carries in 4 ms.
+        egress.record_other_traffic(4_500_000);
+        let content = create_block(0, 1, 0).chunks.remove(0);
+        egress.push_message(SessionId(1), Message::Direct { content }, None);
+        let is_sent = (0..10).any(|ms| egress.poll_transmit(Time::ZERO + millis(ms)).is_some());
+        assert!(is_sent, "the reply waits until {:?}", egress.poll_timeout());
     }
 
     #[test]
