@@ -1,6 +1,6 @@
 # Tests that changed with regions and rate control
 
-A wrong test may be replaced only by one that is as strict. This page judges every change to an existing test, scenario, checker or expected failure from `434058d` to `bffe29a3`.
+A wrong test may be replaced only by one that is as strict. This page judges every change to an existing test, scenario, checker or expected failure from `434058d` to `198abe31`.
 Ports to a new API and added assertions are left out. No existing scenario file or campaign limit has changed.
 
 The judgments are model-labelled, from the diffs, in a review that was separate from the changes.
@@ -11,6 +11,9 @@ Figures marked "rerun" are single `lab run` results of the old test's exact case
 |---|---|---|
 | `every_viewer_gets_the_stream_with_400_ms_of_link_delay` | Replaced by `viewers_get_nearly_all_of_the_stream_with_400_ms_of_link_delay` | It passed, and was replaced when it failed. The worst viewer's limit fell from 99% on seed 1 to a mean of 96% over eight seeds. Rerun: 99.15% before and 93.4% after, where the scenario's verdict is now a failure. By [its author's count](mesh-changes-to-stripes.md#tests-replaced), the old limit held on 7 of 14 seeds before and on 4 after. |
 | `fast_class_outage_passes`, an expected failure | Replaced by `outage_of_the_fast_classes_costs_the_others_few_chunks` | It required the scenario's verdict: 99% for each link class and for the victims, and promises 1, 2, 3 and 5. The replacement requires only a mean of 99.4% over all viewers, which `434058d` also met. The bug is still open, and no expected failure shows it. Rerun: the old case fails before and passes after. |
+| `cache_outage_spares_the_viewers_that_do_not_use_the_cache` | Now an expected failure, on four run seeds of schedule 3118. `cache_outage_costs_..._few_seconds` is the normal test. | It passed, and required the verdict of schedules 3046 and 3118. The replacement accepts means of 97.3% and 92.9% error-free seconds over 12 run seeds, and one other failed criterion. By its author's count, `434058d` also failed on most other run seeds, and has those means. |
+| `empty_host_that_starts_first_admits_no_banned_forger` | It checks the promises instead of the verdict. A new test runs schedule 567 on 40 run seeds. | That schedule's limit on stalls was required, and may now fail on 8 of 40. By its author's count it fails on 9% of run seeds before and 11% after, so the bound accepts twice the rate. |
+| `every_viewer_keeps_playing_during_team_selection` | 23 seeds, from 5 | One seed, which can be one of the old five, may now have a viewer at 98% instead of 99%. The 18 further seeds make it stricter otherwise. |
 | `documented_ladder_plays_each_rendition_and_survives_a_stopped_feed` | It waits for each viewer to rise to its limit, and repeats `ffprobe` until it succeeds | The wait follows a change on purpose: a viewer starts low. The repetition also accepts an `ffprobe` that fails or lacks a language, which one attempt did not. |
 | The checker's `trace_progress`, for `failover_latency_max_ms` | A chunk that a departed viewer missed counts as reached when that viewer verifies a chunk in another team | Slightly. It corrects a team that had emptied, but also applies to one whose other members still wait. Only chunks that were due before the departure are affected. |
 | `refusal_stays_one_at_both_limits_of_its_time` | Replaced by `longest_reply_fits_the_size_of_a_request_and_a_short_request_is_ignored` | Slightly. The limit on amplification is as strict. A retry time of zero or beyond the maximum, and a truncated reply, are no longer cases. |
@@ -23,6 +26,7 @@ Figures marked "rerun" are single `lab run` results of the old test's exact case
 | `congested_link_between_core_groups_rarely_changes_the_epoch` | Its link fell from 8,000 to 3,000 kb/s in `68920847`, where it remained an expected failure. It is now a normal test. | The workload changed, and no journal entry says so. Rerun, against the limit of 6 epochs: 29 before and 2 after at 8,000 kb/s; 6 before and 3 after at 3,000. So the old case passes too, but the new one does not catch the bug of `434058d`. |
 | `forger_is_expelled_within_5_s_while_servers_and_the_store_fail_in_turn` | A normal test, with the same seed and limits | The lab's forger changed, not the product: it now signs under its turn's epoch. An invalid signature proves nothing, so that is right. |
 | `lasting_congestion_of_a_link_with_a_short_queue_spares_the_served_viewers` | A normal test, with the same seed and limits | Its outcome depends on timing, so the pass shows no fix. |
+| `check_reports_across_a_failover` in `protocol/status.rs` | The failover waits until the pings are answered. The normal test runs at four times instead of one. | The fault's timing changed. It matches that test's name, and the failover without an acknowledgement remains an expected failure. |
 | The join in `web/test/gateway-client.js` | 32 zero bytes follow its fields, from 7 | No assertion changed. It no longer notices a new field of the join. |
 
 ## As strict or stricter
@@ -30,7 +34,7 @@ Figures marked "rerun" are single `lab run` results of the old test's exact case
 |---|---|
 | `viewers_resume_within_800_ms_from_distant_splitters` | Still an expected failure, now of ten seeds, with the same limit. The new `election_lets_viewers_resume_...` needs only one of the ten to pass, so it shows little. |
 | `takeover_among_other_server_faults_misses_no_chunk` | A normal test, with its seed and five more |
-| `viewers_resume_within_800_ms_from_two_failures`, `flushed_stall_leaves_every_viewer_99_percent`, `newcomers_start_within_1500_ms_when_a_bounded_team_fills_in_3_s`, `successor_with_a_lagging_feed_repeats_nothing_after_a_confirmed_position`, `thief_that_has_seen_an_unbound_ticket_gets_no_account_banned`, `limits/short_splitter_uplink.toml` | No longer expected failures, with the same seeds and limits |
+| `viewers_resume_within_800_ms_from_two_failures`, `flushed_stall_leaves_every_viewer_99_percent`, `newcomers_start_within_1500_ms_when_a_bounded_team_fills_in_3_s`, `successor_with_a_lagging_feed_repeats_nothing_after_a_confirmed_position`, `thief_that_has_seen_an_unbound_ticket_gets_no_account_banned`, `cut_between_splitters_causes_no_takeover_with_a_lagging_feed`, `limits/short_splitter_uplink.toml` | No longer expected failures, with the same seeds and limits |
 | The tests of bans at edges | An edge shows a pass instead of a ticket. The thief also tries the victim's ticket and two passes. |
 | The ladder test's relay | A receive buffer of 4 MiB removes a loss in the test's own socket, which was not one of its faults. |
 | The demo's output check | It accepts a packet of any rendition, and counts a switch as a discontinuity. With one feed it is unchanged. |
