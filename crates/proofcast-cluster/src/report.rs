@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use proofcast_proto::{BlockId, EpochCertificate};
+use proofcast_proto::{BlockId, EpochCertificate, Time};
 use serde::{Deserialize, Serialize};
 
 /// It is due every 500 ms, and every [`crate::HEARTBEAT_INTERVAL`] while `block_idle` is at least
 /// [`crate::BLOCK_TIMEOUT`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// On the node's own clock.
+    pub created_at: Time,
     pub newest_block: Option<BlockId>,
     /// Since the block log last gained a block, which may be empty. At least [`crate::BLOCK_TIMEOUT`] without any.
     pub block_idle: Duration,

@@ -14,6 +14,7 @@ use crate::config::SealerConfig;
 use crate::election::{Action, Challenge, Evidence, State};
 use crate::epoch_allocator::EpochAllocator;
 use crate::flap_damper::FlapDamper;
+use crate::link_monitor::{LinkId, LinkMonitor};
 use crate::message::{
     Assignment, Candidacy, CandidateId, CandidateMessage, FeedRank, Heartbeat, SealerReport,
 };
@@ -38,6 +39,9 @@ pub struct Candidate {
     term: Option<Term>,
     epochs: EpochAllocator,
     table: CandidateTable,
+    links: LinkMonitor,
+    /// As `links` has shown at the last tick.
+    is_impaired: bool,
     started_at: Time,
     ticked_at: Time,
     /// When the process last resumed from a pause.
@@ -104,6 +108,8 @@ impl Candidate {
                 config.candidate_digest,
             ),
             table: CandidateTable::default(),
+            links: LinkMonitor::default(),
+            is_impaired: false,
             started_at: now,
             ticked_at: now,
             resumed_at: None,
@@ -197,6 +203,8 @@ impl Candidate {
     }
 
     pub fn handle_heartbeat(&mut self, now: Time, candidate_index: usize, heartbeat: Heartbeat) {
+        let link_id = LinkId::Core(candidate_index);
+        (self.links).record_message(now, link_id, heartbeat.sent_at, heartbeat.block_idle);
         self.epochs.merge_range(heartbeat.epoch_range);
         let epochs = [
             heartbeat.sealer.map(|report| report.epoch),
@@ -212,6 +220,9 @@ impl Candidate {
 
     /// An edge must prove a later epoch, or it could use up the epoch numbers.
     pub fn handle_edge_report(&mut self, now: Time, node_index: usize, mut report: NodeReport) {
+        let link_id = LinkId::Edge(node_index);
+        report.created_at =
+            (self.links).record_message(now, link_id, report.created_at, report.block_idle);
         if let Some(certificate) = report.later_epoch.take()
             && self
                 .edge_epoch
@@ -242,6 +253,7 @@ impl Candidate {
         {
             self.resumed_at = Some(now);
         }
+        self.is_impaired = self.links.is_impaired(now);
         (self.edge_epoch).take_if(|(_, proven_at)| now - *proven_at >= IDLE_HEARTBEAT_INTERVAL);
         self.epochs.set_shown_epoch(self.find_stuck_epoch(now));
         if let Some((minimum, count)) = self.epochs.poll_request(now) {
@@ -293,6 +305,7 @@ impl Candidate {
                 self.last_report = report.map(|report| (report, now + DISCOVERY_TIMEOUT));
                 (self.term, self.trial_index) = (None, None);
                 self.damper.record_yield(now);
+                self.links.record_yield(now);
             }
         }
         self.block_at = Some(now);
@@ -401,9 +414,10 @@ impl Candidate {
                 || self
                     .unserved_since
                     .is_some_and(|since| now - since >= DISCOVERY_TIMEOUT + holddown),
-            is_stream_requested: self.is_active
-                || (self.is_serving && local.has_media)
-                || self.table.is_stream_requested(now, !local.has_media),
+            is_stream_requested: self.is_outage_credible(now)
+                && (self.is_active
+                    || (self.is_serving && local.has_media)
+                    || self.table.is_stream_requested(now, !local.has_media)),
             is_stream_behind: local.is_stream_behind,
             better_candidate_count: (self.table.list_successors(now))
                 .filter(|rank| Some(*rank) < own_rank)
@@ -439,6 +453,7 @@ impl Candidate {
         let is_stuck = stuck_epoch > own.epoch
             && own.has_media
             && self.epochs.get_next_epoch() > Some(stuck_epoch)
+            && self.is_outage_credible(now)
             && !self.is_recounting(now);
         (is_stuck || local.is_epoch_exhausted).then_some(Challenge::UnusableEpoch)
     }
@@ -473,6 +488,11 @@ impl Candidate {
             .map_or(self.rival_epoch, |epoch| epoch.max(self.rival_epoch))
     }
 
+    /// A new epoch moves the whole audience, so an impaired candidate starts none on its own evidence.
+    fn is_outage_credible(&self, now: Time) -> bool {
+        !self.is_impaired || self.links.is_outage_confirmed(now)
+    }
+
     fn is_recounting(&self, now: Time) -> bool {
         self.resumed_at > Some(now - RECOUNT_DURATION)
     }
@@ -491,6 +511,7 @@ impl Candidate {
                 && assignment.successor != Some(self.id)
         });
         Heartbeat {
+            sent_at: now,
             epoch_range: self.epochs.range(),
             newest_block: self.newest_block,
             block_idle,
@@ -511,6 +532,7 @@ impl Candidate {
             feed_rank: local.feed_rank,
             is_feed_ahead: local.is_feed_ahead,
             is_eligible: self.is_eligible(&local.process),
+            is_impaired: self.is_impaired,
             is_shutting_down: local.process.is_shutting_down,
             is_serving: self.is_serving,
             is_active: self.is_active,
@@ -531,6 +553,7 @@ impl Candidate {
                 && (self.is_serving || viewer_count > 0),
             group_index: self.group_index,
             has_media: local.has_media,
+            is_impaired: self.is_impaired,
             position: local.position,
             viewer_count: if self.is_recounting(now) {
                 0

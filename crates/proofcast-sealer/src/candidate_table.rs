@@ -17,7 +17,7 @@ pub struct CandidateTable {
     heartbeats: BTreeMap<usize, (Heartbeat, Time)>,
     /// The candidates whose hosts have refused a connection.
     stopped_indices: BTreeSet<usize>,
-    /// By node index, each with its arrival time.
+    /// By node index, each with its arrival time. Their `created_at` is on the local clock.
     edge_reports: BTreeMap<usize, (NodeReport, Time)>,
 }
 
@@ -144,12 +144,14 @@ impl CandidateTable {
     }
 
     /// Counts the viewers of the other nodes that follow no epoch but `epochs`, or have no stream.
+    /// An edge whose report is older than [`BLOCK_TIMEOUT`] may follow a successor by now.
     pub fn count_viewers(&self, now: Time, epochs: &[Epoch]) -> u32 {
         let is_follower = |node: &NodeReport| {
             node.block_idle >= BLOCK_TIMEOUT
                 || (node.newest_block).is_none_or(|block| epochs.contains(&block.epoch()))
         };
         (self.list_nodes(now).filter(is_follower))
+            .filter(|node| now - node.created_at < BLOCK_TIMEOUT)
             .fold(0, |count, node| node.viewer_count.saturating_add(count))
     }
 
@@ -163,14 +165,17 @@ impl CandidateTable {
     }
 
     fn list_nodes(&self, now: Time) -> impl Iterator<Item = NodeReport> {
-        let candidates = self.list_heartbeats(now).map(|(_, heartbeat)| NodeReport {
-            newest_block: heartbeat.newest_block,
-            block_idle: heartbeat.block_idle,
-            viewer_count: heartbeat.viewer_count,
-            is_serving: heartbeat.candidacy.is_serving,
-            is_active: heartbeat.candidacy.is_active,
-            later_epoch: None,
-        });
+        let candidates = self
+            .list_heartbeats(now)
+            .map(move |(_, heartbeat)| NodeReport {
+                created_at: now,
+                newest_block: heartbeat.newest_block,
+                block_idle: heartbeat.block_idle,
+                viewer_count: heartbeat.viewer_count,
+                is_serving: heartbeat.candidacy.is_serving,
+                is_active: heartbeat.candidacy.is_active,
+                later_epoch: None,
+            });
         let edges = (self.edge_reports.values())
             .filter(move |(_, heard_at)| {
                 now - *heard_at < HEARTBEAT_TIMEOUT + IDLE_HEARTBEAT_INTERVAL
@@ -181,10 +186,13 @@ impl CandidateTable {
 }
 
 impl Candidacy {
-    /// Returns `None` if the candidate cannot take over.
+    /// Returns `None` if the candidate cannot take over. An impaired one ranks after every matched feed.
     pub fn get_rank(&self) -> Option<Rank> {
         self.is_eligible.then_some(Rank {
-            feed: self.feed_rank,
+            feed: match self.is_impaired {
+                true => self.feed_rank.max(FeedRank::Unaligned),
+                false => self.feed_rank,
+            },
             is_standby: !self.is_active,
             id: self.id,
         })

@@ -20,6 +20,7 @@ mod history_announcer;
 mod ingest;
 mod ladder_monitor;
 mod leader;
+mod link_monitor;
 mod media_source;
 mod message;
 mod outbox;

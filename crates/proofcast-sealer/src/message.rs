@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_media::StartupHeader;
-use proofcast_proto::{BlockId, Epoch, EpochCertificate, Fingerprint, RenditionIndex};
+use proofcast_proto::{BlockId, Epoch, EpochCertificate, Fingerprint, RenditionIndex, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::epoch_range::EpochRange;
@@ -42,6 +42,8 @@ pub struct CandidateId {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// On the sender's clock.
+    pub sent_at: Time,
     /// The highest range that the sender knows.
     pub epoch_range: Option<EpochRange>,
     /// The newest block of the sender's block log, and the time since that arrived.
@@ -67,6 +69,8 @@ pub struct Candidacy {
     /// Whether the stream lacks media that the sender's feed has had for a while.
     pub is_feed_ahead: bool,
     pub is_eligible: bool,
+    /// See [`crate::link_monitor`].
+    pub is_impaired: bool,
     pub is_shutting_down: bool,
     /// These two are as in [`proofcast_cluster::NodeReport`].
     pub is_serving: bool,
@@ -100,6 +104,8 @@ pub struct SealerReport {
     /// See [`crate::SealerConfig::group_index`].
     pub group_index: usize,
     pub has_media: bool,
+    /// See [`crate::link_monitor`]. Its `viewer_count` is then out of date.
+    pub is_impaired: bool,
     /// Where the next block of its lowest rendition starts.
     pub position: u64,
     /// On all the nodes that follow it.
@@ -108,8 +114,13 @@ pub struct SealerReport {
 
 impl SealerReport {
     /// Orders two sealers. Of two that are equally strong, the one with the lower epoch yields.
-    pub fn get_strength(&self) -> (bool, u32, Epoch) {
-        (self.has_media, self.viewer_count, self.epoch)
+    pub fn get_strength(&self) -> (bool, bool, u32, Epoch) {
+        (
+            self.has_media,
+            !self.is_impaired,
+            self.viewer_count,
+            self.epoch,
+        )
     }
 }
 

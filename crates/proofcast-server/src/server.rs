@@ -181,6 +181,7 @@ impl Server {
             self.node.clear_epochs();
         }
         let mut report = NodeReport {
+            created_at: now,
             newest_block: self.node.newest_block(),
             block_idle: self.node.get_block_idle(now),
             ..self.coordinator.create_node_report(now)

@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use proofcast_cluster::Channel;
 use proofcast_proto::wire::{Message, Notice, Signal};
-use proofcast_proto::{BlockId, Epoch, EpochCertificate};
+use proofcast_proto::{BlockId, Epoch, EpochCertificate, Time, millis};
 use proofcast_splitter::{Command, SplitterEvent, SplitterRole};
 use proofcast_viewer::lab::ViewerHooks;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::network::{Network, TEAM_SIZE};
 
@@ -29,6 +31,65 @@ fn viewers_miss_nothing_when_the_sealer_fails_or_shuts_down() {
         network.run_for(2_000);
         assert_all_playback(&network);
     }
+}
+
+/// Returns a site whose sealer, node 0, has just begun to get and send its messages in late bursts.
+/// Each of its links stalls independently for up to 2.5 s at a time, until `duration_ms` has passed.
+fn start_site_with_late_sealer(core_count: usize, seed: u64, duration_ms: u64) -> Network {
+    let groups = [
+        ("core", core_count, true),
+        ("east", 1, false),
+        ("west", 2, false),
+    ];
+    let mut network = start_site(&groups, &[2, 4, 4]);
+    let late_period = network.now + millis(2_000)..network.now + millis(2_000 + duration_ms);
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut burst_times = [[Time::ZERO; 6]; 6];
+    network.get_envelope_delay = Box::new(move |now, sender, receiver| {
+        let burst_at = &mut burst_times[sender][receiver];
+        if *burst_at < now && late_period.contains(&now) && sender.min(receiver) == 0 {
+            let max_stall_ms = [300, 900, 2_500][now.as_micros() as usize / 1_000_000 % 3];
+            *burst_at = now + millis(random.random_range(50..max_stall_ms));
+        }
+        (*burst_at - now) + millis(20)
+    });
+    network.run_for(2_000);
+    assert_eq!(list_sealers(&network), [0]);
+    network
+}
+
+#[test]
+fn core_node_with_late_links_costs_one_failover() {
+    for (core_count, seed) in [(3, 1), (3, 5), (2, 2), (2, 4)] {
+        let mut network = start_site_with_late_sealer(core_count, seed, 30_000);
+        let (mut epochs, mut sealer_indices) = (BTreeSet::new(), vec![0]);
+        for step in 0..700 {
+            network.paused_index = (step < 600 && step % 40 >= 35).then_some(0);
+            network.run_for(50);
+            let status = network.splitters[core_count].get_status(network.now);
+            epochs.insert(status.epoch);
+            let mut sealers = list_sealers(&network).into_iter();
+            sealer_indices.extend(sealers.find(|index| {
+                network.splitters[*index].get_status(network.now).epoch == status.epoch
+            }));
+            sealer_indices.dedup();
+        }
+        let context = format!("{core_count} core nodes, seed {seed}: {sealer_indices:?}");
+        assert_eq!(sealer_indices, [0, 1], "{context}");
+        // The first epoch, the successor's, and one for the viewers of the former sealer.
+        assert!(epochs.len() <= 3, "{context}, {epochs:?}");
+        assert_eq!(list_sealers(&network), [1], "{context}");
+    }
+}
+
+#[test]
+fn core_node_whose_links_were_late_replaces_a_failed_sealer_as_fast_as_another() {
+    let mut network = start_site_with_late_sealer(2, 1, 5_000);
+    network.run_for(8_000);
+    assert_eq!(list_sealers(&network), [1]);
+    network.stopped_indices.insert(1);
+    network.run_for(500);
+    assert_eq!(list_sealers(&network), [0]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A few splitters and viewers in virtual time, with an instant store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -62,6 +62,10 @@ pub struct Network {
     pub drops_connection_attempts: bool,
     pub drops_server_messages: bool,
     pub is_envelope_dropped: fn(&[u8]) -> bool,
+    /// Returns the delay of a message between splitters, by its send time, sender and receiver.
+    pub get_envelope_delay: Box<dyn FnMut(Time, usize, usize) -> Duration>,
+    /// By sender and receiver, in order, each with its earliest arrival time.
+    delayed_envelopes: BTreeMap<(usize, usize), VecDeque<(Time, Bytes)>>,
     /// Whether datagrams pass between splitters, whatever happens to their messages.
     pub delivers_beacons: bool,
     /// Whether each splitter is a group of its own, so that the other has the server index 1.
@@ -265,6 +269,8 @@ impl Network {
             drops_connection_attempts: false,
             drops_server_messages: false,
             is_envelope_dropped: |_| false,
+            get_envelope_delay: Box::new(|_, _, _| Duration::ZERO),
+            delayed_envelopes: BTreeMap::new(),
             delivers_beacons: false,
             has_two_groups: false,
             drops_commits: false,
@@ -323,11 +329,25 @@ impl Network {
             && !(self.is_envelope_dropped)(envelope)
             && !self.cut_links.contains(&(sender, receiver))
             && !self.stopped_indices.contains(&receiver)
+        {
+            let arrival_at = self.now + (self.get_envelope_delay)(self.now, sender, receiver);
+            (self
+                .delayed_envelopes
+                .entry((sender, receiver))
+                .or_default())
+            .push_back((arrival_at, Bytes::copy_from_slice(envelope)));
+            self.deliver_due_envelopes(sender, receiver);
+        }
+    }
+
+    fn deliver_due_envelopes(&mut self, sender: usize, receiver: usize) {
+        while let Some(queue) = self.delayed_envelopes.get_mut(&(sender, receiver))
+            && let Some((_, envelope)) = queue.pop_front_if(|(time, _)| *time <= self.now)
             && let Some(sender_index) = self.find_node_index(receiver, sender)
         {
             let event = ServerEvent::Message {
                 key: self.splitter_keys[sender],
-                bytes: envelope,
+                bytes: &envelope,
             };
             let now = self.now - self.splitter_clock_lag;
             self.splitters[receiver].handle_server(now, sender_index, event);
@@ -375,6 +395,9 @@ impl Network {
             let chunk_count = count_chunks(next_step_at) - count_chunks(self.now);
             self.now = next_step_at;
             (0..chunk_count).for_each(|_| self.write_chunk());
+            for (sender, receiver) in Vec::from_iter(self.delayed_envelopes.keys().copied()) {
+                self.deliver_due_envelopes(sender, receiver);
+            }
             (0..self.splitters.len()).for_each(|index| self.drive_splitter(index));
             self.drive_link();
             (0..self.viewers.len()).for_each(|index| self.drive_viewer(index));
