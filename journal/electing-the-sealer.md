@@ -66,3 +66,26 @@ and share no timestamp with a history of 20 s. What changed:
 | A backup with the same settings, in the site's first minutes | Up to 15 minutes | The same. `backup_encoder_that_is_200_s_behind_is_a_new_source_for_a_young_splitter` stays an expected failure. |
 
 The phase of the timestamps was rejected as evidence, because every FFmpeg starts at 1.4 s. A limit of 60 s is still rejected, because it rewinds a copy.
+
+## A core node with late links
+
+In a run of 52,000 viewers on 141 machines, the sealer's machine lost 70 to 90% of its CPU for 30 s, and its packets were late in both directions. A successor took over. The two then started
+over 40 epochs in 35 s, and 73% of the viewers were error-free. `core_node_with_late_links_costs_one_failover` reproduces that with stalls of up to 2.5 s on each link. Its traces showed two causes:
+
+- The former sealer counted viewers from old reports, found its successor weaker, and renewed its epoch.
+- After it had yielded, it took its own late links for a silent sealer, and took over again.
+
+These are 12 seeds of that test, with two or three core nodes, as the first edge saw them. The count of epochs includes the one before the fault.
+
+| Design | Epochs | Seeds in which the edge returned to the late node |
+|---|---|---|
+| Before | 6 to 38 | 11 |
+| A candidate with mostly late links is impaired | 2 to 5 | 1 |
+| One late core link suffices after a yield, and an edge's viewers count for 350 ms after its report was sent | 2 or 3 | 0 |
+
+The first step left the first 2.5 s unprotected, because a stalled link shows its delay only when it delivers. A third epoch is the successor's renewal for the former sealer's own viewers.
+
+Two designs were rejected without a measurement. If edges stayed with a timely epoch, the late node's log would be stuck on its higher one, and the sealer would still have to outbid it.
+Handovers and merges would also need a signal of their own. A fixed backoff after a yield would delay a real failover, whereas other nodes confirm an outage within the usual 350 ms.
+
+Open: two core nodes without edges cannot tell whose link is late. Nor can a node whose messages are late only outward. A late sealer does not hand over before it is silent for 350 ms.
