@@ -165,16 +165,18 @@ fn each_link_class_plays_its_rendition_through_a_failover() {
 /// Heartbeats cross the link and the stream does not, so each core group must seal for itself.
 #[test]
 fn congested_link_between_core_groups_rarely_changes_the_epoch() {
-    let report = run_plan(&[
-        "stream.bitrate_steps.0.bitrate_kbps=1000",
-        "duration_s=20",
-        "deployment.splitter_host_count=2",
-        "deployment.standby_host_count=0",
-        "deployment.max_team_count=2",
-        "regions.1.transit_kbps=3000",
-    ]);
-    let change_count = report.to_string().matches("is active in epoch").count();
-    assert!(change_count <= 6, "the sealers alternate: {change_count}");
+    for transit_kbps in [8000, 3000] {
+        let report = run_plan(&[
+            "stream.bitrate_steps.0.bitrate_kbps=1000",
+            "duration_s=20",
+            "deployment.splitter_host_count=2",
+            "deployment.standby_host_count=0",
+            "deployment.max_team_count=2",
+            &format!("regions.1.transit_kbps={transit_kbps}"),
+        ]);
+        let change_count = report.to_string().matches("is active in epoch").count();
+        assert!(change_count <= 6, "the sealers alternate: {change_count}");
+    }
 }
 
 fn create_plan(overrides: &[&str]) -> Plan {

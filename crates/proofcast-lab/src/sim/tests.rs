@@ -157,6 +157,11 @@ fn symmetric_nat_quarter_passes() {
     run_passing_scenario("independent/symmetric_nat_quarter");
 }
 
+#[test]
+fn fast_class_outage_passes() {
+    run_passing_scenario("independent/fast_class_outage");
+}
+
 /// Single seeds fall on either side of promise 4: journal/mesh-changes-to-stripes.md.
 #[test]
 fn outage_of_the_fast_classes_costs_the_others_few_chunks() {
@@ -324,7 +329,16 @@ fn newcomers_start_within_1500_ms_when_a_bounded_team_fills_in_3_s() {
     );
 }
 
-/// The worst viewer misses 99% on half of the seeds: journal/mesh-changes-to-stripes.md.
+/// The worst viewer misses 99% on most seeds: journal/mesh-changes-to-stripes.md.
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_viewer_gets_the_stream_with_400_ms_of_link_delay() {
+    for seed in ["seed=1", "seed=2", "seed=3", "seed=4"] {
+        let overrides = [seed, "link_classes.3.delay_ms=400"];
+        assert_every_viewer_is_on_time("independent/satellite_stripes", &overrides);
+    }
+}
+
 #[test]
 fn viewers_get_nearly_all_of_the_stream_with_400_ms_of_link_delay() {
     let reports = run_seeds(
