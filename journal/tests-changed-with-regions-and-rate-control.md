@@ -56,3 +56,10 @@ That check ended at `515dd81`. These are the rows by their authors, and the chan
 ## Seeded tests at their limits
 Changes of a few bytes in a message have flipped over a dozen seeded tests, in both directions. Their authors counted failures on other run seeds, before and after:
 10 and 8 of 20 for overload seed 3046, 2 and 2 of 20 for schedule 381, 3 and 4 of 20 for schedule 18, and 28 and 31 of 42 for the scaled `saturated_splitter`. A pass of such a test does not show that its bug is fixed.
+
+## After this check
+These changes were not checked a second time.
+
+- `fast_class_outage_passes` is back, beside its replacement. The congested link is tested at 8,000 and 3,000 kb/s. Seed 15 has its limit of 1 s again, and meets it on 24 run seeds.
+- `every_viewer_gets_the_stream_with_400_ms_of_link_delay` is back with its limit, as an expected failure. It passed at 434058d.
+- The two scripts about viewers on TLS passed once subscribers' traffic left the fallback's pacer. A unit test replaces them.

@@ -137,7 +137,7 @@ fn slow_viewers_neither_harm_the_others_nor_double_their_packets() {
 #[test]
 #[should_panic(expected = "the schedule fails")]
 fn bounded_team_has_no_error_at_the_start_of_an_outage_between_other_peers() {
-    for seed in [3067, 3271, 3295] {
+    for seed in [810007, 3067, 3271, 3295] {
         assert_passes(create_overload_scenario(seed));
     }
 }

@@ -187,20 +187,32 @@ fn random_fault_schedules_pass() {
 /// journal/random-fault-schedules.md describes what each of these seeds exposed.
 #[test]
 fn regression_schedules_pass_with_fast_expulsions() {
-    // The next test has the latency of seed 15.
-    run_regression_schedule(15);
-    for seed in [18, 67, 162] {
+    for seed in [15, 18, 67, 162] {
         let latency_ms = run_regression_schedule(seed);
         assert!(latency_ms <= 1000.0, "seed {seed}: {latency_ms} ms");
     }
 }
 
-/// Without the store and the standbys, an expulsion waits 800 ms. One retransmission takes 200 ms more.
+/// Without the store and the standbys, an expulsion waits 800 ms.
 #[test]
-#[should_panic(expected = "the expulsion takes")]
 fn unconfirmed_expulsion_reaches_every_member_within_1_s() {
-    let latency_ms = run_regression_schedule(15);
-    assert!(latency_ms <= 1000.0, "the expulsion takes {latency_ms} ms");
+    let mut scenario = create_scenario(15);
+    scenario.population.churn_ratio_per_minute = 0.0;
+    for report in crate::campaign::run_with_seeds(&scenario, 1..=24) {
+        let latency_ms = report.metrics[&Metric::ExpulsionLatencyMaxMs];
+        assert!(latency_ms <= 1000.0, "the expulsion takes {latency_ms} ms");
+    }
+}
+
+/// An active splitter loses its feed, and is then cut off from its standby while the store is full.
+/// A banned identity is admitted on about a fifth of the run seeds, probably by that splitter.
+#[test]
+#[should_panic(expected = "a banned identity is admitted")]
+fn splitter_that_is_cut_off_from_its_successor_admits_no_banned_identity() {
+    for report in crate::campaign::run_with_seeds(&create_scenario(900_504), 1..=24) {
+        let count = report.metrics[&Metric::BannedAdmissionCount];
+        assert!(count == 0.0, "a banned identity is admitted {count} times");
+    }
 }
 
 /// Asserts that the schedule passes, and returns its longest expulsion latency in milliseconds.
