@@ -23,7 +23,7 @@ The plan was to go up only from a size that passes. None passed, and each next s
 | 3,000 | 8b00a7b with cheaper routes | 98.4% | After the move every member requested the gap, 12,000 to 22,000 chunks a team. On one host that fed itself for 18 s. | [Members wait for the bursts](regions.md). The next run's 8 moved teams had 4 errored seconds, from 5,440 in 2. |
 | 12,000 | a251e30 with that fix | 98.3% | One host lost 35 to 40% of its CPU, and had 24,293 of the 24,298 errored seconds. Expulsions took up to 7.8 s after the move. | The host repeats recent bans; not enough, see below. |
 | 3,000, bounded, three renditions | 5d7dcfb with the change for slow viewers | 99.67%, at 0.99 of the reference bitrate | **120 invalid chunks** in one team. The lab also counted all renditions' numbers as one's. | [A repeated interval](rate-control.md) was found in `sim` and fixed. This run was not repeated, so the cause is inferred. |
-| 52,000 | 4b1f627 | 72.9% | The sealer's host lost 70 to 90% of its CPU, and took the sealing back over 40 epochs in 35 s. 21 swarms then ran out of descriptors and exited. | A core with late links stands last: 6 to 38 epochs became 2 or 3 in the protocol tests. The lab bounds its cache connections. |
+| 52,000 | eb00527 | 72.9% | The sealer's host lost 70 to 90% of its CPU, and took the sealing back over 40 epochs in 35 s. 21 swarms then ran out of descriptors and exited. | A core with late links stands last: 6 to 38 epochs became 2 or 3 in the protocol tests. The lab bounds its cache connections. |
 | 52,000 | | Void | Its start time passed while the files were copied. | |
 | 52,000 | cfd8fa5 | 97.0% | Below. No core lost much CPU, so this run did not test the election's fix. | |
 
