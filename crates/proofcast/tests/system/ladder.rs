@@ -123,8 +123,10 @@ fn documented_ladder_plays_each_rendition_and_survives_a_stopped_feed() -> Resul
             (broadcast.viewers[2].get_status())
                 .is_ok_and(|status| status.rendition.as_deref() == Some(name))
         })?;
-        let fault = broadcast.splitters[0].get_status()?.renditions[2].fault;
-        assert_eq!(fault, is_stopped.then_some(RenditionFault::FeedStopped));
+        // The viewer can switch by its own decision, before the splitter's status shows the fault.
+        broadcast.splitters[0].wait_for_status("the fault follows the feed", |status| {
+            status.renditions[2].fault == is_stopped.then_some(RenditionFault::FeedStopped)
+        })?;
     }
     splitter.wait_for_log("rendition 720p: its feed has stopped")
 }
