@@ -37,7 +37,7 @@ audience = []
 [regions.west]
 core = "127.0.3.1"
 store = "127.0.3.1"
-groups = [["127.0.3.2", "127.0.3.3"], ["127.0.3.4"]]
+groups = [["127.0.3.2", "127.0.3.3"], ["127.0.3.3", "127.0.3.4"]]
 audience = ["127.0.0.1"]
 """
 
@@ -76,7 +76,7 @@ class FleetTest(unittest.TestCase):
     def test_invalid_inventory_is_refused(self) -> None:
         for old, new, message in (
             ("first_seed", "seed", "unknown key"),
-            ('"127.0.3.4"', '"127.0.3.2"', "two splitter processes"),
+            ('"127.0.3.4"', '"127.0.3.3"', "two splitter processes"),
             ('"127.0.3.4"', '"example.com"', "example.com"),
         ):
             self.inventory.write_text(INVENTORY.replace(old, new))
@@ -94,7 +94,7 @@ class FleetTest(unittest.TestCase):
         subprocess.run([*command, *prepare], cwd=self.directory, check=True)
 
         regions = load_inventory(self.inventory).regions
-        addresses = ["127.0.0.1", *(x for each in regions for x in (each.core, *each.list_edges()))]
+        addresses = sorted(set().union(*(region.list_hosts() for region in regions)))
         start_at = int(time.time()) + 15
         for address in addresses:
             options = [f"--address={address}", f"--output={address}", f"--start-at={start_at}"]

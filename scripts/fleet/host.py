@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from inventory import Fault, Port, Region, Team, load_inventory, load_scenario
+from inventory import CORE_GROUP, Fault, Port, Region, Splitter, Team, load_inventory, load_scenario
 from monitor import fetch_status, take_sample
 from preparation import write_cache_config
 
@@ -31,6 +31,7 @@ class Host:
         self.teams = [team for team in self.inventory.list_teams() if team.host == address]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.faults: list[str] = []
+        self.running_splitters: dict[str, Splitter] = {}
 
     def run(self, interface: str, thread_count: int | None) -> None:
         self.output.mkdir(parents=True)
@@ -83,12 +84,10 @@ class Host:
                 f"--initial-advertise-peer-urls={peer_urls[region.name]}",
                 "--initial-cluster=" + ",".join(f"{k}={url}" for k, url in peer_urls.items()),
             )
-        if self.address == region.core:
-            self.start_splitter(*self.list_feed_arguments())
-        for addresses in region.groups.values():
-            if self.address in addresses:
-                time.sleep(STANDBY_DELAY_S * addresses.index(self.address))
-                self.start_splitter()
+        for splitter in sorted(region.list_splitters(), key=lambda each: each.index):
+            if splitter.host == self.address:
+                time.sleep(STANDBY_DELAY_S * splitter.index)
+                self.start_splitter(splitter)
 
     def list_feed_arguments(self) -> list[str]:
         urls = [
@@ -99,26 +98,26 @@ class Host:
             return [f"--input={urls[0]}"]
         return [f"--rendition=rendition-{index}={url}" for index, url in enumerate(urls)]
 
-    def start_splitter(self, *arguments: str) -> None:
+    def start_splitter(self, splitter: Splitter) -> None:
+        name = f"splitter{splitter.index}"
+        arguments = self.list_feed_arguments() if splitter.group == CORE_GROUP else []
+        self.running_splitters[name] = splitter
         self.start_process(
-            "splitter",
+            name,
             *(self.program, "splitter", "--config", self.site / "splitter.toml", *arguments),
-            f"--listen={self.address}:{Port.SPLITTER}",
-            f"--origin={self.address}:{Port.ORIGIN}",
-            f"--admin={self.get_admin_address()}:{Port.ADMIN}",
+            f"--listen={splitter.format_address(Port.SPLITTER)}",
+            f"--origin={splitter.format_address(Port.ORIGIN)}",
+            f"--admin={splitter.format_address(Port.ADMIN)}",
         )
-
-    def get_admin_address(self) -> str:
-        """Returns a loopback address that no other host on the same machine has."""
-        return "127." + self.address.partition(".")[2]
 
     def start_audience(self, region: Region, thread_count: int | None) -> None:
         if not self.teams:
             return
         index = region.audience.index(self.address)
         origins = {
-            each.name: each.list_edges()[-1 - index % len(each.list_edges())]
+            each.name: edges[-1 - index % len(edges)].format_address(Port.ORIGIN)
             for each in self.inventory.regions
+            if (edges := each.list_edges())
         }
         config = write_cache_config(
             self.site, self.output, origins.pop(region.name), list(origins.values())
@@ -149,33 +148,38 @@ class Host:
         return int(self.scenario["faults"][fault]["at_s"])
 
     def monitor_run(self, interface: str) -> list[dict[str, Any]]:
-        samples, status = [], None
+        samples = []
+        statuses: dict[str, dict[str, Any]] = {}
         for second in range(int(self.scenario["duration_s"]) + SETTLING_TIME_S):
             time.sleep(max(0, self.start_at + second - time.time()))
             for fault in Fault:
-                if second == self.get_fault_second(fault) and self.is_target(fault, status):
-                    self.stop_servers(fault)
-            is_serving = "splitter" in self.processes and not self.faults
-            status = fetch_status(self.get_admin_address()) if is_serving else None
-            samples.append(take_sample(interface, status))
+                if second == self.get_fault_second(fault):
+                    self.stop_servers(fault, self.list_targets(fault, statuses))
+            statuses = {
+                name: status
+                for name, splitter in self.running_splitters.items()
+                if (status := fetch_status(splitter.format_address(Port.ADMIN)))
+            }
+            samples.append(take_sample(interface, statuses))
         return samples
 
-    def is_target(self, fault: Fault, status: dict[str, Any] | None) -> bool:
+    def list_targets(self, fault: Fault, statuses: dict[str, dict[str, Any]]) -> list[str]:
         match fault:
             case Fault.SEALER:
-                return status is not None and status["is_sealer"]
+                return [name for name, status in statuses.items() if status["is_sealer"]]
             case Fault.SPLITTER:
-                return status is not None and (status["role"], status["group"]["name"]) == (
-                    "active",
-                    self.inventory.get_failing_group(),
-                )
+                target = ("active", self.inventory.get_failing_group())
+                return [x for x, y in statuses.items() if (y["role"], y["group"]["name"]) == target]
             case Fault.SITE:
-                return self.region == self.inventory.get_failing_region()
+                if self.region != self.inventory.get_failing_region():
+                    return []
+                return [*self.running_splitters, *self.processes.keys() & {"etcd"}]
 
-    def stop_servers(self, fault: Fault) -> None:
+    def stop_servers(self, fault: Fault, names: list[str]) -> None:
         """As in a power loss, no connection closes."""
-        for name in self.processes.keys() & {"splitter", "etcd" if fault == Fault.SITE else ""}:
+        for name in names:
             self.processes[name].send_signal(signal.SIGSTOP)
+            self.running_splitters.pop(name, None)
             self.faults.append(fault.name)
 
     def check_team(self, team: Team) -> dict[str, Any] | None:
@@ -195,7 +199,7 @@ class Host:
         return json.loads(report.read_text()) if report.exists() else None
 
     def write_result(self, samples: list[dict[str, Any]], reports: dict[str, Any]) -> None:
-        servers = self.processes.keys() & {"splitter", "etcd", "nginx"}
+        servers = [x for x in self.processes if x.startswith(("splitter", "etcd", "nginx"))]
         result = {
             "address": self.address,
             "faults": self.faults,

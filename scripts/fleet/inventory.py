@@ -16,7 +16,7 @@ class Port(IntEnum):
     FEED = 5000
     SPLITTER = 7000
     ORIGIN = 7080
-    CACHE = 7081
+    CACHE = 7180
     ADMIN = 9470
 
 
@@ -29,6 +29,20 @@ class Fault(IntEnum):
 
 
 @dataclass(frozen=True)
+class Splitter:
+    """One process. Its index in its group is added to its ports, so that groups can share hosts."""
+
+    group: str
+    host: str
+    index: int
+
+    def format_address(self, port: Port) -> str:
+        # Hosts that share a machine need different loopback addresses.
+        host = "127." + self.host.partition(".")[2] if port == Port.ADMIN else self.host
+        return f"{host}:{port + self.index}"
+
+
+@dataclass(frozen=True)
 class Region:
     name: str
     core: str
@@ -36,8 +50,18 @@ class Region:
     groups: dict[str, list[str]]
     audience: list[str]
 
-    def list_edges(self) -> list[str]:
-        return [address for addresses in self.groups.values() for address in addresses]
+    def list_edges(self) -> list[Splitter]:
+        return [
+            Splitter(group, host, index)
+            for group, hosts in self.groups.items()
+            for index, host in enumerate(hosts)
+        ]
+
+    def list_splitters(self) -> list[Splitter]:
+        return [Splitter(CORE_GROUP, self.core, 0), *self.list_edges()]
+
+    def list_hosts(self) -> set[str]:
+        return {self.store, *self.audience, *(each.host for each in self.list_splitters())}
 
 
 @dataclass(frozen=True)
@@ -60,7 +84,7 @@ class Inventory:
 
     def find_region(self, address: str) -> Region | None:
         for region in self.regions:
-            if address in (region.core, region.store, *region.list_edges(), *region.audience):
+            if address in region.list_hosts():
                 return region
         return None
 
@@ -99,9 +123,9 @@ def load_inventory(path: Path) -> Inventory:
         raise ValueError(f"{path} has a missing or unknown key: {error}") from error
     if len(regions) < 3:
         raise ValueError(f"{path} has {len(regions)} regions; the store needs 3 to lose one")
-    splitters = [address for region in regions for address in (region.core, *region.list_edges())]
+    splitters = [(x.host, x.index) for region in regions for x in region.list_splitters()]
     if len(set(splitters)) < len(splitters):
-        raise ValueError(f"{path} gives one address to two splitter processes")
+        raise ValueError(f"{path} gives one host two splitter processes of the same index")
     return inventory
 
 
@@ -110,7 +134,7 @@ def parse_region(
 ) -> Region:
     named_groups = {f"{name}{index}": addresses for index, addresses in enumerate(groups)}
     region = Region(name, core, store, named_groups, audience)
-    for address in (core, store, *region.list_edges(), *audience):
+    for address in region.list_hosts():
         ipaddress.IPv4Address(address)
     return region
 

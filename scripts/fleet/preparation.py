@@ -34,7 +34,7 @@ def prepare_site(program: Path, inventory_path: Path, scenario_path: Path, site:
 
 
 def format_deployment(inventory: Inventory, team_capacity: int) -> str:
-    groups = {CORE_GROUP: [region.core for region in inventory.regions]}
+    groups: dict[str, list[str]] = {}
     lines = [
         "",
         f'cdn_url = "http://127.0.0.1:{Port.CACHE}"',
@@ -48,16 +48,15 @@ def format_deployment(inventory: Inventory, team_capacity: int) -> str:
         f"min_team_count = {inventory.teams_per_group}",
     ]
     for region in inventory.regions:
-        groups |= region.groups
+        for splitter in region.list_splitters():
+            groups.setdefault(splitter.group, []).append(splitter.format_address(Port.SPLITTER))
         lines += [
             f"[regions.{json.dumps(region.name)}]",
             f"groups = {json.dumps(list(region.groups))}",
             f"networks = {json.dumps([f'{address}/32' for address in region.audience])}",
         ]
     lines.append("[groups]")
-    for name, addresses in groups.items():
-        splitters = [f"{address}:{Port.SPLITTER}" for address in addresses]
-        lines.append(f"{json.dumps(name)} = {json.dumps(splitters)}")
+    lines += [f"{json.dumps(name)} = {json.dumps(addresses)}" for name, addresses in groups.items()]
     return "\n".join(lines) + "\n"
 
 
@@ -65,8 +64,8 @@ def write_cache_config(site: Path, directory: Path, origin: str, backups: list[s
     """Completes the shipped nginx config in `directory`, and returns the main file."""
     shutil.copy(site / NGINX_CONFIG.name, directory)
     (directory / "proofcast").mkdir()
-    origins = [f"server {origin}:{Port.ORIGIN};"]
-    origins += [f"server {address}:{Port.ORIGIN} backup;" for address in backups]
+    origins = [f"server {origin};"]
+    origins += [f"server {address} backup;" for address in backups]
     temporary_paths = "".join(
         f"{kind}_temp_path {kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )

@@ -136,8 +136,9 @@ def summarize_hosts(inventory: Inventory, hosts: list[Table], start: int, end: i
         region = inventory.find_region(host["address"])
         if host["reports"]:
             role = "audience"
-        elif "role" in last and region:
-            role = "core" if host["address"] == region.core else f"{last['role']}_edge"
+        elif last["splitters"] and region:
+            edge_roles = "_and_".join(sorted(each["role"] for each in last["splitters"].values()))
+            role = "core" if host["address"] == region.core else f"{edge_roles}_edge"
         else:
             continue
         tick_count = sum(last[name] - first[name] for name in CPU_COLUMNS)
