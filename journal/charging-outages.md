@@ -20,7 +20,7 @@ all 20 errored seconds, and the other 39 none. Screenshots of that run showed a 
 
 The old alert rules fired on every edge for its missing feed, took an isolated edge for a full store, and counted failovers by the epoch, which a takeover no longer changes. The systemd unit could start neither an edge nor a ladder.
 
-**Not fixed.** Labels do not stop a report from counting twice when all its acknowledgements are lost, nor the loss of a crashed process's last second; see unverifiable-playback-reports.md.
+**Not fixed.** Labels do not stop a report from counting twice when all its acknowledgements are lost, nor the loss of a crashed process's last second; see bugs/unverifiable-playback-reports.md.
 Interpolating a chunk's time within its block was tried against the extra second of a gap (`four_gaps_are_reported_to_within_one_second`). It left 144 reported seconds against 120 true ones, and was dropped.
 
 **A mistake.** The larger ping and pong rerolled the seeded simulations, and landed before those had run. Three tests flipped to failing and two expected failures to passing. Over 20 run seeds, the schedule of

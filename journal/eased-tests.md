@@ -13,7 +13,7 @@ It ran the partition seeds below on that commit's binary, and no other test. No 
 | `playout/schedule_tests.rs` (1e103d1) | The default count of seeds fell from 100 to 60. The commit gives no reason. | Set it to 100. |
 | `takeover_needs_a_certified_later_epoch_and_is_never_undone` | It expected exactly a disconnect. It now accepts any control message, and then the disconnect. | Decode the message as a tunneled `Signal::Superseded`, and assert epoch 2. |
 | `larger_lineage_wins_although_it_is_between_two_rounds_of_pings` (1983dbc) | It failed with its fix, and became a unit test that sets `follower_count` itself. That test does not show that shards count followers between two pings. | Restore it, with the viewers added after the 5 s wait of a start. |
-| `every_viewer_plays_under_random_faults_of_one_group` (67fc5a3) | A dead feed has 13 s to recover, where it had 10 s. That is the cost of [another fix](drain-lost-on-restart.md). | Use `RECOVERY_TIMEOUT_MS` for every fault, with a dead feed as an expected failure. |
+| `every_viewer_plays_under_random_faults_of_one_group` (67fc5a3) | A dead feed has 13 s to recover, where it had 10 s. That is the cost of [another fix](bugs/drain-lost-on-restart.md). | Use `RECOVERY_TIMEOUT_MS` for every fault, with a dead feed as an expected failure. |
 | `caller_refuses_a_listener_that_confirms_no_key`, `caller_refuses_a_listener_that_only_echoes_its_key` (79c455c) | Removed because they passed without the fix. Their replacement covers only a version 4 listener. | Restored. |
 
 The lagging-feed limits apply to 33 of seeds 1 to 800, none of which CI runs. 13 of them fail the original limits:
@@ -30,14 +30,14 @@ proofcast lab run 441.toml    # passes, with playback_stall_max_ms = 6150
 ```
 
 **Restored since.** The playout schedules have 100 seeds, the takeover test decodes its notice, and the lineage test is back. `member_floods.rs` mutates all three kinds of member message (TEST-15).
-Seeds 35, 90, 836 and 71030 pass in CI. Seed 480, and seeds 441 and 688 with their original limits, are [expected failures](lagging-active-feed.md).
+Seeds 35, 90, 836 and 71030 pass in CI. Seed 480, and seeds 441 and 688 with their original limits, are [expected failures](bugs/lagging-active-feed.md).
 
 ## As strict from 2dee207 to c3e6ea7
 
 | Test | Why |
 |---|---|
 | `durable/holder_tests.rs`, rewritten in 06b72ea | It keeps all nine rows of the old table and the other three tests. It adds a crash and a clean stop to each row, and 300 seeded histories. |
-| `slow_store_delays_the_confirmation_but_not_the_expulsion` | It asserts exactly 200 ms with a synced spool and 800 ms without. The 600 ms are the [recorded cost](expulsion-precedes-spool-sync.md) of a fix. |
+| `slow_store_delays_the_confirmation_but_not_the_expulsion` | It asserts exactly 200 ms with a synced spool and 800 ms without. The 600 ms are the [recorded cost](bugs/expulsion-precedes-spool-sync.md) of a fix. |
 | `restart_every_second_leaves_epochs_for_ten_years` | The limit is unchanged. It measures 10,000 starts, where it extrapolated from two. |
 | The expected failure of WRONG-16 (3750ecb) | It narrowed to uncommitted bans, and the committed case has a passing test. |
 | The playout schedules' first block, and `[NoFeed, Drain]` | Both were eased, and have their first limits again. |
@@ -62,13 +62,13 @@ A second model, which wrote none of these tests, read every removed or altered t
 | The exemption of `limits/mostly_phones` | As strict | The file is new, and must fail. Every other metric is still required of it. |
 | The shaped link and the chunk rate in `network.rs` | As strict | Without a link every message takes its old path, and 50 chunks a second are written at the same instants. |
 | `system/partitions.rs` | Stricter, with one new expected failure | Seeds 7, 191, 327 and 340 moved from expected failures to passing tests, and no seed or limit was removed. Seed 491 is a regression that became an expected failure. |
-| The limits for a lagging active feed, at small lags | Weaker; **restored** | The allowance applied to any lag, but [its argument](lagging-active-feed.md) only above the play deadline. In seeds 1 to 4,999, the 44 cuts and isolations of a standby with a lag under 2 s stall for at most 0.67 s, and no cut causes a takeover. The first takeover has 2.46 s. The allowance now starts at 2 s, and CI runs three such seeds. |
+| The limits for a lagging active feed, at small lags | Weaker; **restored** | The allowance applied to any lag, but [its argument](bugs/lagging-active-feed.md) only above the play deadline. In seeds 1 to 4,999, the 44 cuts and isolations of a standby with a lag under 2 s stall for at most 0.67 s, and no cut causes a takeover. The first takeover has 2.46 s. The allowance now starts at 2 s, and CI runs three such seeds. |
 | `viewer_limits.rs`: the expected failure of MISS-17 moved from seed 7 to 16 (189e280) | As strict | The seed only selects a join that still shows the bug. |
 | `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet` (4a64f56) | Removed with its fix | The fix was reverted, and an expected failure took the test's place. |
 | `version_1_client_certificate_is_named_in_the_error` (d663be0) | As strict | Such a certificate is now accepted, which a test with a real etcd checks. |
 | `holder_tests.rs`, `match_schedules.rs`, `restore.rs`, `session/tests.rs`, `schedule_tests.rs`, `srt_passphrase.rs`, `pages.test.js` | Stricter | They gained cases or assertions, or lost an exemption. |
 | `INTERMITTENT_NAMES` | Weaker | Three names left with their fixed bugs, and four new ones may pass or fail. Requiring a failure would make CI itself intermittent. It has since been removed. |
-| The 15 deleted scripts of known bugs | As strict | Each has a fix and a regression test in [the table](known-bugs.md). |
+| The 15 deleted scripts of known bugs | As strict | Each has a fix and a regression test in [the table](bugs/README.md). |
 
 ## After d202635
 
@@ -111,7 +111,7 @@ That model also read the other developers' test changes before they were merged,
 | TEST-3 | Restored for two files at 10.6 Mb/s. `flash_join` must pass, and `partitioned_full_team` is an expected failure. At 12 Mb/s, 4 of the 41 files with 25 Mb/s fail only there, all with a partition or a flush. |
 | TEST-4 | Restored: the worst viewer of each scaled file must get 99%, except in `MARGINAL_FILES`. Those had under 99.8% on one of two seeds, or have a partition that fails at another size, so any change of timing can move them across the limit. |
 | TEST-7 | Restored: viewers must play 7 s after the last fault of an outage schedule, if the run gets that far with a match and all hosts. Of seeds 1 to 400, only 200 failed. Its revoked host never returns, and a restore removes the record of its stop, so the [documented wait](../docs/store.md#catching-up) has no end. Such schedules now count as lacking a host. |
-| TEST-8 | Not restored. On 2 pinned cores, `fault_run.py --duration 30` passed 6 of 6 runs, in 60 s each. Side by side with both cases of `compound_faults.py`, 1 of 18 runs failed: both splitters were briefly active, and `check_epochs` saw the later epoch first. That is too often for CI. The first runs found [a rewind](woken-splitter-signs-its-backlog.md), which now has a deterministic test. Tests that need root are still skipped without it. |
+| TEST-8 | Not restored. On 2 pinned cores, `fault_run.py --duration 30` passed 6 of 6 runs, in 60 s each. Side by side with both cases of `compound_faults.py`, 1 of 18 runs failed: both splitters were briefly active, and `check_epochs` saw the later epoch first. That is too often for CI. The first runs found [a rewind](bugs/woken-splitter-signs-its-backlog.md), which now has a deterministic test. Tests that need root are still skipped without it. |
 | TEST-10 | The first expectation is the expected failure `two_hops_reach_half_of_500_members_at_any_join_rate`. |
 | TEST-11 | Restored: the higher limit applies only within 0.5 s of the first seam. `first_seam_of_a_loop_causes_no_stall_beside_a_lagging_standby` is the expected failure. |
 | TEST-12 | Restored in virtual time, as `pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap`. |
@@ -119,7 +119,7 @@ That model also read the other developers' test changes before they were merged,
 | TEST-14 | Not restored. On 2 cores, those 4 s measure the start of a second browser, and not the relay. |
 | TEST-15 | Restored by `member_floods.rs`. |
 
-The viewer fault `clock_step` [had no effect](lab-clock-step.md) until then.
+The viewer fault `clock_step` [had no effect](bugs/lab-clock-step.md) until then.
 
 `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` needs 8 errored seconds for each viewer, and got 6 once viewers escaped the loss through their tunnels. A longer loss did not restore them.
 It has its first durations and limits, and now blocks new connections during the loss, which gives 12.

@@ -45,7 +45,7 @@ Each unlocked continuation is now checked. The table counts the seeds of 300 in 
 
 | Version | With timestamps | Without |
 |---|---|---|
-| Before the election, from [its entry](own-lineage-offset-unchecked.md) | Not run | 3 |
+| Before the election, from [its entry](bugs/own-lineage-offset-unchecked.md) | Not run | 3 |
 | The election alone: viewers no longer show the successor their manifests | Not run | 17 |
 | An outdated jump of the positions is dropped, and a viewer searches the gap of a lagging epoch | 4 | 14 |
 | The check of each continuation, and a contradiction below the played position counts as a lag | 1 | 4 to 9, as other changes shift the schedules |

@@ -4,7 +4,7 @@
 token, so each retry was a login. A login costs etcd a bcrypt check of about 60 ms, which it does not cancel when the client gives up after 2 s.
 Once the concurrent checks need over 2 s, none succeeds, and they accumulate.
 
-The token was dropped for a reason: a restored member does not reject an earlier token, but waits for its Raft index ([etcd-token-after-restore.md](etcd-token-after-restore.md)).
+The token was dropped for a reason: a restored member does not reject an earlier token, but waits for its Raft index ([etcd-token-after-restore.md](bugs/etcd-token-after-restore.md)).
 
 | Option | Outcome |
 |---|---|

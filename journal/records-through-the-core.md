@@ -2,7 +2,7 @@
 
 ## Problem
 Records had three routes: an exchange within each group, messages between all groups, and the store, which every process polled. So every process needed the store and was trusted with
-any ban, links grew with the square of the process count, and a start waited only for its own group ([ban-holder-of-another-group.md](ban-holder-of-another-group.md)).
+any ban, links grew with the square of the process count, and a start waited only for its own group ([ban-holder-of-another-group.md](bugs/ban-holder-of-another-group.md)).
 `RecordSet` also took its peers' liveness and its cues for a snapshot from the group's heartbeats and from member replication, in five places.
 
 ## Design

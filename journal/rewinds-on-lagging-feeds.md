@@ -29,7 +29,7 @@ outage for a stream without timestamps. The last played packet and its continuit
 
 ## Left
 - In a byte-exact loop, a lag of over half the period looks like a lead. A viewer that has not played across the seam cannot order the packets before it. The expected failure is `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing`.
-- A stream without timestamps can still rewind a new viewer into a gap of [its history](separate-encoder-freezes-new-viewer.md), if the new feed lags.
+- A stream without timestamps can still rewind a new viewer into a gap of [its history](bugs/separate-encoder-freezes-new-viewer.md), if the new feed lags.
 
 The schedules first exempted a viewer's first block from the count of gaps. A discontinuity in it now counts, and the exemption is gone.
 

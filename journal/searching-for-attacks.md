@@ -61,7 +61,7 @@ Five of the six findings have narrow downlinks, so the repair traffic toward a n
 
 Then two candidates never ended, and the search waited for them. Stack samples showed a loop in the viewer's `Connector`. An urgent search ends its
 round at once, and a failed attempt reset the delay before the next round. A real viewer would have reconnected once per round trip for 3 s. The lab's
-attacker fails a connection in zero time, so virtual time stood still. The connector now keeps the delay. A [watchdog](search-hang.md) now ends such a search.
+attacker fails a connection in zero time, so virtual time stood still. The connector now keeps the delay. A [watchdog](bugs/search-hang.md) now ends such a search.
 
 ## The search with protocol 3
 

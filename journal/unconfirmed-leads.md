@@ -1,7 +1,7 @@
 # Leads that had no script, run again
 
 Model testers, and a reading of the journal, left these leads at commit 2dee207. A model ran each on a dev build of commit d202635, on one 32-core machine.
-The runs marked † also had [the backlog filter](woken-splitter-signs-its-backlog.md). `mixed_attackers_under_faults.py` and `random_fault_run.py` are the testers' scripts, which are not in this repository.
+The runs marked † also had [the backlog filter](bugs/woken-splitter-signs-its-backlog.md). `mixed_attackers_under_faults.py` and `random_fault_run.py` are the testers' scripts, which are not in this repository.
 
 ## Not reproducible
 
@@ -32,7 +32,7 @@ Each run is `tests/independent/fault_run.py --viewers 12 --duration 200`, with a
 No run played an unsigned byte, admitted a banned peer or expelled an honest one. `check_epochs`, which orders activations by two independent status polls, failed in 83216; its events were not examined.
 
 - **HANG-3 is a limit of capacity.** A thread that gets 1 to 4% of a core cannot do the work in time, and to the others a splitter that does not run equals a failed one.
-- **WRONG-5 reproduces**, and [stays open](woken-splitter-signs-its-backlog.md#open-starvation-wrong-5).
+- **WRONG-5 reproduces**, and [stays open](bugs/woken-splitter-signs-its-backlog.md#open-starvation-wrong-5).
 - **HANG-5: memory rises under overload, and levels off.** † With 10 viewers and both splitters beside 150 busy loops, viewers missed 81%. The splitters grew from 35 to 45 MiB in 100 s, and had 45 and 46 MiB after 180 s.
   When the loops ended they had 76 and 67 MiB, and 63 and 50 MiB 10 s later. The longest-lived splitters of the table stayed below 62 MiB. Growth without a bound was not reproduced, but no run lasted over 5 minutes.
 
@@ -42,7 +42,7 @@ Each has an expected failure in `crates/proofcast-lab/src/sim/fault_tests.rs`.
 
 | Case | Result | Outcome |
 |---|---|---|
-| A move into a group during its feed outage | The target's feed stops 0.3 s after a drain, and viewers stall for 10.6 s | Open. It is the [wait of a group without a feed](drain-lost-on-restart.md), whose shorter value moved viewers needlessly. |
+| A move into a group during its feed outage | The target's feed stops 0.3 s after a drain, and viewers stall for 10.6 s | Open. It is the [wait of a group without a feed](bugs/drain-lost-on-restart.md), whose shorter value moved viewers needlessly. |
 | MISS-11: the standby's feed lags by 5 s | A stall of 5.1 s | Impossible to fix: a successor cannot send what it has not received. Delaying every viewer by the lag would only move that wait to the start. |
 | MISS-12: a whole group fails | Its viewers skip chunks, and the audience gets 88% of a 15 s run on time | Open, with no attempt. They [move after 3.1 s](moving-between-groups.md), when the first missing chunks are past their deadline. |
 | SEC-1: a member sends unsigned garbage | It is not expelled, and nothing of it is played | Impossible to fix: no third party can check who sent unsigned bytes, so an expulsion would break promise 3. |

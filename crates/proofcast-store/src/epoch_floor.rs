@@ -3,7 +3,7 @@
 //! The floor is normally the Unix time in seconds, but ranges run minutes ahead of it. A process with
 //! an empty disk cannot tell whether the store knows every used epoch, so it gives the floor a *lead*
 //! of days. The floor then rises at half speed until the clock has caught up, so leads do not add up.
-//! `journal/epoch-recurs-after-total-loss.md` has the alternatives and the remaining probability.
+//! `journal/bugs/epoch-recurs-after-total-loss.md` has the alternatives and the remaining probability.
 
 use crate::Record;
 

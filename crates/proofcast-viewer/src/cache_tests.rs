@@ -257,7 +257,7 @@ fn postdated_live_document_needs_the_answer_of_a_splitter() {
     }
 }
 
-/// See journal/cache-replay.md.
+/// See journal/bugs/cache-replay.md.
 #[test]
 #[should_panic(expected = "SEC-9")]
 fn cache_cannot_replay_the_last_30_s_to_a_viewer_without_a_splitter() {

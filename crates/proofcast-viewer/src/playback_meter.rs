@@ -334,7 +334,7 @@ mod tests {
         }
     }
 
-    /// See journal/unverifiable-playback-reports.md.
+    /// See journal/bugs/unverifiable-playback-reports.md.
     #[test]
     #[should_panic(expected = "WRONG-10")]
     fn wait_for_a_first_splitter_that_starts_with_its_feed_is_no_outage() {

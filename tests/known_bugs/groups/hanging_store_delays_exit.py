@@ -3,7 +3,7 @@
 
 Trigger: another process holds the SQLite store's lock, and the standby has no feed. CONTROL=1 takes no lock.
 Expected: the active splitter exits within 4 s. Got: after more than 5 s.
-Cause: the timeouts of the handover, the exit record and the report add up (journal/hanging-store-delays-exit.md).
+Cause: the timeouts of the handover, the exit record and the report add up (journal/bugs/hanging-store-delays-exit.md).
 """
 
 import sqlite3

@@ -1,7 +1,7 @@
 """A viewer whose UDP is blocked while the standby is down rejoins five times a second instead of tunneling.
 
 Promise: a viewer whose UDP is blocked continues over TLS, with a stall of under 2 s on ordinary paths
-(docs/viewer.md#paths, journal/throttled-udp.md).
+(docs/viewer.md#paths, journal/bugs/throttled-udp.md).
 Trigger: the standby is down when the viewer joins. Later the viewer's UDP is dropped in both directions.
 Expected: a stall of at most 3 s and a few joins, as with a running standby (CONTROL=1).
 Actual: the viewer joins about every 210 ms until the splitter refuses it as rate_limited, and tunnels only then.

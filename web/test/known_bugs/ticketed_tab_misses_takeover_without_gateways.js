@@ -4,7 +4,7 @@
 // Expected: the tab plays the successor's blocks from the cache.
 // Got: it plays nothing until a gateway returns.
 // Cause: crates/proofcast-proto/src/cache/block_key.rs, BlockKeySchedule::derive_key gives each epoch its own keys, and
-//   only a splitter hands them out. See journal/ticketed-tab-without-gateways.md.
+//   only a splitter hands them out. See journal/bugs/ticketed-tab-without-gateways.md.
 
 const http = require("node:http");
 

@@ -3,7 +3,7 @@
 //! A host that cannot reach the store cannot record that it has made a ban, so every host that could
 //! make one is recorded in advance. Each host has a record of its own, under its name in the config.
 //! Like the bans, the records cover all streams of a root key.
-//! See journal/ban-lapses-after-reboot.md.
+//! See journal/bugs/ban-lapses-after-reboot.md.
 
 use std::collections::BTreeMap;
 

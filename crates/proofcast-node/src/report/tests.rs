@@ -351,7 +351,7 @@ fn figures_outlast_a_stop_in_a_store_outage_and_a_restore() {
     );
 }
 
-/// See journal/report-figures.md.
+/// See journal/bugs/report-figures.md.
 #[test]
 #[should_panic(expected = "LOSS-10")]
 fn figures_since_the_last_sample_outlast_a_crash() {

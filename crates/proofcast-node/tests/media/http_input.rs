@@ -277,7 +277,7 @@ async fn long_recording_is_not_read_again_after_one_failed_range_request() {
     assert!(receive_bytes(&mut input, usize::MAX).await == body);
 }
 
-/// See journal/http-first-request-hangs.md.
+/// See journal/bugs/http-first-request-hangs.md.
 #[tokio::test]
 #[should_panic(expected = "HANG-9")]
 async fn first_request_that_hangs_is_repeated_after_the_idle_timeout() {

@@ -103,7 +103,7 @@ fn reporter_counts_the_expulsion_of_a_forger_that_it_has_already_dropped() {
     assert_eq!(status.counters.expelled_peer_count, 1);
 }
 
-/// See journal/ban-unknown-to-successor.md.
+/// See journal/bugs/ban-unknown-to-successor.md.
 #[test]
 #[should_panic(expected = "known issue: no path leads from a ban to the standby")]
 fn standby_learns_a_ban_although_the_splitter_and_the_reporters_are_cut_off_from_it() {

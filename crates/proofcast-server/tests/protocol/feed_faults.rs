@@ -266,7 +266,7 @@ fn lagging_copy_does_not_pass_for_an_earlier_encoder_after_a_change_of_feed() {
     }
 }
 
-/// See journal/own-lineage-offset-unchecked.md.
+/// See journal/bugs/own-lineage-offset-unchecked.md.
 #[test]
 fn takeover_right_after_a_gap_repeats_nothing() {
     for seed in [37, 156] {

@@ -391,7 +391,7 @@ fn every_viewer_ends_with_its_match_under_random_faults() {
     (first_seed..first_seed + seed_count).for_each(run_schedule);
 }
 
-/// See journal/stale-group-ends-next-match.md.
+/// See journal/bugs/stale-group-ends-next-match.md.
 #[test]
 fn member_that_slept_through_the_announcement_plays_nothing_after_the_end() {
     run_schedule(385);
@@ -485,7 +485,7 @@ fn viewer_that_a_stale_group_admits_between_matches_plays_the_next() {
     }
 }
 
-/// See journal/stale-group-ends-next-match.md.
+/// See journal/bugs/stale-group-ends-next-match.md.
 #[test]
 #[should_panic(expected = "the viewer exits instead of waiting")]
 fn viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits() {
@@ -726,7 +726,7 @@ fn member_of_a_dead_group_follows_its_cache_to_a_full_one_within_5_5_s() {
     assert_member_of_dead_group_plays_after(5_500);
 }
 
-/// See journal/cache-without-gateways.md.
+/// See journal/bugs/cache-without-gateways.md.
 #[test]
 #[should_panic(expected = "idle for")]
 fn member_of_a_dead_group_follows_its_cache_to_a_full_one_within_4_s() {
@@ -832,7 +832,7 @@ fn blocks_are_repaired_throughout_a_long_play_deadline() {
     network.assert_playback(0);
 }
 
-/// See journal/unverifiable-playback-reports.md.
+/// See journal/bugs/unverifiable-playback-reports.md.
 #[test]
 #[should_panic(expected = "WRONG-10")]
 fn report_without_an_acknowledgement_counts_at_one_process() {
@@ -866,7 +866,7 @@ fn report_without_an_acknowledgement_counts_at_one_process() {
     );
 }
 
-/// See journal/unverifiable-playback-reports.md.
+/// See journal/bugs/unverifiable-playback-reports.md.
 #[test]
 #[should_panic(expected = "WRONG-10")]
 fn viewer_that_exits_in_an_outage_has_its_errored_seconds_counted() {
@@ -916,7 +916,7 @@ fn takeover_without_members_drops_no_media_of_cache_viewers() {
     }
 }
 
-/// See journal/two-feeds-under-one-name.md.
+/// See journal/bugs/two-feeds-under-one-name.md.
 #[test]
 fn viewers_of_a_group_with_another_programme_play_that_of_the_sealer() {
     let mut broadcast = Broadcast::start_linked_groups();

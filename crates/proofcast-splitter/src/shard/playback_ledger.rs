@@ -178,7 +178,7 @@ mod tests {
         }
     }
 
-    /// See journal/unverifiable-playback-reports.md.
+    /// See journal/bugs/unverifiable-playback-reports.md.
     #[test]
     #[should_panic(expected = "WRONG-11")]
     fn identity_adds_no_more_errored_seconds_than_have_passed() {

@@ -225,7 +225,7 @@ fn one_surviving_disk_restores_the_revocations_and_the_match() {
     assert!(are_state_records_written_back(false));
 }
 
-/// See journal/records-after-total-loss.md.
+/// See journal/bugs/records-after-total-loss.md.
 #[test]
 #[should_panic(expected = "LOSS-8: no copy of the records is left")]
 fn revocations_and_the_match_outlast_the_store_and_every_disk() {

@@ -267,7 +267,7 @@ fn damaged_entry_is_neither_applied_nor_archived_and_a_restore_ends_the_outage()
     assert_stored(store.as_mut(), &records);
 }
 
-/// Known bug: journal/damaged-store-creates-ban.md. The store has no checksums of proofs.
+/// Known bug: journal/bugs/damaged-store-creates-ban.md. The store has no checksums of proofs.
 #[test]
 #[should_panic(expected = "the store returned a damaged proof")]
 fn damaged_proof_is_not_returned() {

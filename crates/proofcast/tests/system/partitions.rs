@@ -69,7 +69,7 @@ fn cut_from_a_standby_has_no_effect_if_the_active_feed_lags_by_under_2_s() {
     [48, 144, 641].into_iter().for_each(run_schedule);
 }
 
-/// See journal/lagging-active-feed.md.
+/// See journal/bugs/lagging-active-feed.md.
 #[test]
 #[should_panic(expected = "playback_stall_max_ms")]
 fn isolated_standby_stalls_no_viewer_with_a_lagging_active_feed() {

@@ -41,7 +41,7 @@ fn viewer_without_udp_joins_and_plays_every_stream_without_a_gap() {
     }
 }
 
-/// The seed selects the time since the last keyframe, and about four in ten fail. See journal/joins-of-fast-streams.md.
+/// The seed selects the time since the last keyframe, and about four in ten fail. See journal/bugs/joins-of-fast-streams.md.
 #[test]
 #[should_panic(expected = "MISS-17")]
 fn viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap() {
@@ -141,7 +141,7 @@ fn udp_that_is_blocked_in_mid_session_stalls_a_viewer_for_less_than_the_play_dea
     }
 }
 
-/// See journal/throttled-udp.md.
+/// See journal/bugs/throttled-udp.md.
 #[test]
 #[should_panic(expected = "on_time_ratio=")]
 fn udp_that_is_blocked_on_a_long_path_costs_no_chunk() {

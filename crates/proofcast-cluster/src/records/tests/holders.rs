@@ -279,7 +279,7 @@ fn host_that_ran_last_in_a_store_outage_is_awaited_after_any_history() {
     }
 }
 
-/// See journal/ban-lapses-after-reboot.md.
+/// See journal/bugs/ban-lapses-after-reboot.md.
 #[test]
 #[should_panic(expected = "known issue: a backup hides that a host has run since")]
 fn host_that_ran_after_a_restored_backup_is_awaited() {
@@ -447,7 +447,7 @@ fn wait_is_overdue_5_s_after_the_process_is_otherwise_ready() {
     assert!(!site.processes[&'a'].0.is_catch_up_overdue(get_time(65_000)));
 }
 
-/// See journal/ban-lapses-after-reboot.md: these inputs are those of a new site's first start.
+/// See journal/bugs/ban-lapses-after-reboot.md: these inputs are those of a new site's first start.
 #[test]
 #[should_panic(expected = "known issue: an empty disk and an empty store hide a silent host's ban")]
 fn replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban() {

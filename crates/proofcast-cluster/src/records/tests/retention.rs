@@ -114,7 +114,7 @@ fn proof_under_a_key_that_only_the_store_lists_as_revoked_bans_nobody() {
     assert_eq!(keys, [], "SEC-10: a proof under a revoked key bans a peer");
 }
 
-/// See journal/peer-listed-twice.md.
+/// See journal/bugs/peer-listed-twice.md.
 #[test]
 #[should_panic(expected = "WRONG-16: one forgery has two log entries")]
 fn uncommitted_ban_that_arrives_before_the_first_read_of_the_store_has_one_log_entry() {

@@ -157,7 +157,7 @@ fn member_cannot_transfer_its_ban_to_a_blocked_address() {
     assert_eq!(group.members().find_record(peer_id).unwrap().source, source);
 }
 
-/// See journal/records-after-total-loss.md.
+/// See journal/bugs/records-after-total-loss.md.
 #[test]
 #[should_panic(expected = "LOSS-14: a restart has cleared the debt")]
 fn blocked_address_stays_blocked_after_a_restart_of_the_whole_group() {

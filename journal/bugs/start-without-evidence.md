@@ -1,6 +1,6 @@
 # Outputs that start too early or too late (WRONG-8, WRONG-19, open)
 
-Known from the designs of [start points](media-framing-and-start-points.md#an-output-that-began-in-mid-gop) and [keyframes](keyframes-and-parameter-sets.md#wrong-guesses).
+Known from the designs of [start points](../media-framing-and-start-points.md#an-output-that-began-in-mid-gop) and [keyframes](../keyframes-and-parameter-sets.md#wrong-guesses).
 
 ## WRONG-8
 

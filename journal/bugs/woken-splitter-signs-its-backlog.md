@@ -22,6 +22,6 @@ The simulator does not show the bug with `splitter_pause`. Its input buffer has 
 
 ## Open: starvation (WRONG-5)
 
-A process that lacks CPU time falls behind its input without one long pause. With 80 busy loops on the core of every `proofcast` process, 6 viewers played 8.8 s again, once in [five starved runs](unconfirmed-leads.md).
+A process that lacks CPU time falls behind its input without one long pause. With 80 busy loops on the core of every `proofcast` process, 6 viewers played 8.8 s again, once in [five starved runs](../unconfirmed-leads.md).
 The successor's main thread had stalled for 3.9, 1.2 and 5.9 s within 11 s. Its feed was then like one that lags by over 10 s, which `successor_whose_feed_lags_by_15_s_repeats_nothing` shows as an expected failure.
 The fix above does not cover it. The age of such a backlog is unknown unless every input supplies arrival times, and that was not attempted. Viewers had missed 99.9% of that run's packets.

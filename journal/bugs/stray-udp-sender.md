@@ -1,6 +1,6 @@
 # A stray UDP sender is relayed while the encoder stalls (SEC-13, open)
 
-Known from [the design of the sender filter](foreign-feeds.md#two-udp-senders). After 400 ms of silence from the encoder, another sender from an allowed address is signed and relayed.
+Known from [the design of the sender filter](../foreign-feeds.md#two-udp-senders). After 400 ms of silence from the encoder, another sender from an allowed address is signed and relayed.
 
 ## Cause
 

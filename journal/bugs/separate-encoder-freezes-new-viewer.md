@@ -1,6 +1,6 @@
 # A new viewer waited for another encoder's timestamps
 
-Found by a model tester (`separate_encoder_freezes_new_viewer`), as a regression of [the rewind fixes](rewinds-on-lagging-feeds.md).
+Found by a model tester (`separate_encoder_freezes_new_viewer`), as a regression of [the rewind fixes](../rewinds-on-lagging-feeds.md).
 A viewer that moved just after its join to an encoder with lower timestamps played nothing for up to 10 s.
 
 **Cause.** It had played nothing at those timestamps, so it took them for a lagging copy. No rule in the viewer can tell the two apart: two

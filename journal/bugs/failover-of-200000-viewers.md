@@ -1,6 +1,6 @@
 # A few of 200,000 load viewers follow a takeover late
 
-**Found by** a model developer, with the scale test of [docs/performance.md](../docs/performance.md#scale) and `--load-processes 16 --threads 4`. The commits ran alternately on 32 cores.
+**Found by** a model developer, with the scale test of [docs/performance.md](../../docs/performance.md#scale) and `--load-processes 16 --threads 4`. The commits ran alternately on 32 cores.
 
 | Commit | Cores' wait for the host | Every team resumes | Last viewer follows | Lost sessions |
 |---|---|---|---|---|

@@ -16,6 +16,6 @@ Both are bounds on an attacker's cost to others, and were read again without a c
 
 - SEC-4: beyond 750 checks a second, content of senders that have already sent garbage is dropped before it is compared with a manifest.
   It is never detected, so promise 2 does not start. Finding one valid signature among any number of invalid ones takes a check for each, and
-  [the other options](detection-implies-a-proof.md) are unsound.
+  [the other options](../detection-implies-a-proof.md) are unsound.
 - SEC-5: a proof against an identity that the group does not know waits for a token, because anyone can make such proofs offline.
   The reporter resubmits it at least every 30 s, and the limit no longer applies once that identity relays again.

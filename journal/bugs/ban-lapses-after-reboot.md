@@ -4,7 +4,7 @@ Found by a model tester. A forger was banned while the store and the standby wer
 
 ## Cause
 
-The [wait at a start](catching-up.md) had one timeout for every silent host, because nothing told a new site from a recovery.
+The [wait at a start](../catching-up.md) had one timeout for every silent host, because nothing told a new site from a recovery.
 
 Invariant: a starting process admits nobody while a host that may hold an uncommitted ban is silent.
 

@@ -1,6 +1,6 @@
 # A livelock in one candidate hung `lab search` (HANG-11)
 
-**Found by** a model, in [the first search on 32 cores](searching-for-attacks.md#the-first-search-on-32-cores): a viewer's loop stopped virtual time, and the search waited for good.
+**Found by** a model, in [the first search on 32 cores](../searching-for-attacks.md#the-first-search-on-32-cores): a viewer's loop stopped virtual time, and the search waited for good.
 
 **Fix.** Each simulation runs on a thread of its own. After 5 minutes without a finished window it is abandoned, and its scenario becomes a finding with the violation `simulator_hang`.
 That thread cannot be stopped, and the finding's children would hang too. So the search then creates no more candidates, and shrinks nothing.

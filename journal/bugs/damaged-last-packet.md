@@ -1,6 +1,6 @@
 # A damaged packet at the end of a read was signed (WRONG-7, partly open)
 
-Known from [the design of the framer](media-framing-and-start-points.md#resynchronization).
+Known from [the design of the framer](../media-framing-and-start-points.md#resynchronization).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # With a lagging feed at the active splitter, the loss of a standby stalls viewers
 
-**Found by** a model that checked [the eased tests](eased-tests.md): partition seeds 321, 441, 505 and 553 stall for 4.1 to 6.2 s, and 448, 504 and 688 take over after a cut between the splitters.
+**Found by** a model that checked [the eased tests](../eased-tests.md): partition seeds 321, 441, 505 and 553 stall for 4.1 to 6.2 s, and 448, 504 and 688 take over after a cut between the splitters.
 
 **Cause.** In these schedules the active splitter's feed stops, and returns up to 7.5 s late. The timeline has meanwhile continued from a standby's copy.
 

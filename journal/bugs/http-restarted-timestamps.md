@@ -1,6 +1,6 @@
 # An HTTP origin with restarted timestamps repeated frames (WRONG-9, partly open)
 
-Known from [the design of the HTTP input](http-input.md#recognizing-the-overlap).
+Known from [the design of the HTTP input](../http-input.md#recognizing-the-overlap).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A looped audio file played slow (WRONG-20)
 
-Known from [the design of the pacer](pacing-without-a-pcr.md#wrong-guess): 0.96 to 0.98 of real time.
+Known from [the design of the pacer](../pacing-without-a-pcr.md#wrong-guess): 0.96 to 0.98 of real time.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # The lab's viewer fault `clock_step` did nothing
 
-**Found by** a model that checked [the eased tests](eased-tests.md). Both modes accepted the fault, so `every_fault.toml` passed without testing it.
+**Found by** a model that checked [the eased tests](../eased-tests.md). Both modes accepted the fault, so `every_fault.toml` passed without testing it.
 
 **Cause.** The fault predates the only use of a native viewer's wall clock: judging the age and the certificate of a cache's live document.
 
