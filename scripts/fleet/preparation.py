@@ -53,7 +53,7 @@ def format_deployment(inventory: Inventory, team_capacity: int) -> str:
         lines += [
             f"[regions.{json.dumps(region.name)}]",
             f"groups = {json.dumps(list(region.groups))}",
-            f"networks = {json.dumps([f'{address}/32' for address in region.audience])}",
+            f"networks = {json.dumps(sorted({f'{address}/32' for address in region.audience}))}",
         ]
     lines.append("[groups]")
     lines += [f"{json.dumps(name)} = {json.dumps(addresses)}" for name, addresses in groups.items()]
