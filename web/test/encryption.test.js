@@ -133,10 +133,13 @@ test("a ticketed stream shows none between gateways, tabs and the cache, also in
   const countMediaFrames = await startCapturedBroadcast(broadcast, { extraConfig: TICKETS_TABLE });
   while (tabs.length < 3) tabs.push(await openTab(browser, broadcast, { ticket: createTicket(`tab${tabs.length}`) }));
   const readStatuses = () => Promise.all(tabs.map(getStatus));
+  // The other tabs get every block pushed, so they ask the cache only if their start is slow.
+  const cacheTab = await openTab(browser, broadcast, { ticket: createTicket("cache"), usePeers: false });
   await waitUntil("tabs decode frames and use the cache", async () => {
-    const statuses = await readStatuses();
-    return statuses.every((status) => status.frameCount > 30) && sumField(statuses, "fetched_chunk_count") > 0;
+    const statuses = [await getStatus(cacheTab), ...(await readStatuses())];
+    return statuses.every((status) => status.frameCount > 30) && statuses[0].fetched_chunk_count > 0;
   });
+  await cacheTab.close();
   await assertLosslessFailover(broadcast, readStatuses);
   assert.equal(await countMediaFrames(), 0);
 });

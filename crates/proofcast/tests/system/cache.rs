@@ -22,6 +22,9 @@ const CLIENT_COUNT: usize = 16;
 /// More than the age of a live document, so the clients reach the live edge and wait there.
 const BLOCK_COUNT: u64 = 16;
 
+/// About 2 s of the stream, which is more than a viewer fetches for its start alone.
+const MIN_FETCHED_CHUNK_COUNT: u64 = 600;
+
 fn count_responses(splitter: &LocalSplitter, status: u16) -> Result<u64> {
     let metrics = splitter.fetch_metrics()?;
     let prefix = format!("proofcast_origin_requests_total{{code=\"{status}\"}} ");
@@ -279,7 +282,10 @@ fn ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it() -> Result<(
 
     link.cdn_url = Some(nginx.format_https_url().parse()?);
     let (ticket, address) = (format_ticket_argument("honest", 3_600), allocate_address()?);
-    let mut command = harness.build_command(&format!("watch {link} --http {address} {ticket}"));
+    // A member with UDP gets every block pushed, so it asks the cache only if its start is slow.
+    let mut command = harness.build_command(&format!(
+        "watch {link} --no-peers --http {address} {ticket}"
+    ));
     let log_path = harness.get_path("https.log");
     Process::spawn(&mut command, log_path.clone())?.wait_for_log("UnknownIssuer")?;
     let https_viewer = Process::spawn(command.env("SSL_CERT_FILE", "cache.pem"), log_path)?;
@@ -289,7 +295,7 @@ fn ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it() -> Result<(
             let request = ureq::get(format!("http://{address}/api/status"));
             (request.config().proxy(None).build().call())
                 .and_then(|response| response.into_body().read_json::<ViewerStatus>())
-                .is_ok_and(|status| status.counters.fetched_chunk_count > 0)
+                .is_ok_and(|status| status.counters.fetched_chunk_count > MIN_FETCHED_CHUNK_COUNT)
         },
     )?;
 
