@@ -54,11 +54,11 @@ enum Lookahead {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
     #[error(
-        "the data is {0}, not MPEG-TS; convert it with `ffmpeg -i INPUT -c copy -f mpegts OUTPUT.ts`"
+        "the data is {0}, not MPEG-TS; convert it with `ffmpeg -i INPUT -map '0:v?' -map '0:a?' -c copy -f mpegts OUTPUT.ts`"
     )]
     OtherFormat(&'static str),
     #[error(
-        "the data is not MPEG-TS (no packets found); convert it with `ffmpeg -i INPUT -c copy -f mpegts OUTPUT.ts`"
+        "the data is not MPEG-TS (no packets found); convert it with `ffmpeg -i INPUT -map '0:v?' -map '0:a?' -c copy -f mpegts OUTPUT.ts`"
     )]
     NoPackets,
     #[error("the input is empty")]

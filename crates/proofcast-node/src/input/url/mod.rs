@@ -48,8 +48,8 @@ pub enum InputUrlError {
     )]
     UnsupportedScheme(String),
     #[error(
-        "unsupported input `{0}://`; receive it with `ffmpeg -i URL -c copy -f mpegts \
-         udp://127.0.0.1:5000?pkt_size=1316` and use the input udp://127.0.0.1:5000"
+        "unsupported input `{0}://`; receive it with `ffmpeg -i URL -map '0:v?' -map '0:a?' \
+         -c copy -f mpegts udp://127.0.0.1:5000?pkt_size=1316` and use the input udp://127.0.0.1:5000"
     )]
     NeedsConversion(String),
     #[error("expected the sender's IP address before `@`, as in rtp://192.0.2.7@232.1.1.1:5000")]
