@@ -23,7 +23,19 @@ time, so an ACK costs a few tree operations. The model's 14 tests simulate about
 
 ## Against the kernel
 The test machine's kernel has no `netem`. `scripts/measure_kernel_tcp.py` applies the lab's link rules to a TUN device in its own
-network namespace instead. docs/lab.md has the seven points. The model is between 6% below and 19% above Linux 7.3, and no constant
+network namespace instead. These are bulk transfers with a 100 ms queue, beside the mean of two 120 s runs of that script:
+
+| Link, Mb/s | `delay_ms` | `jitter_ms` | `loss_ratio` | Linux, kb/s | Model, kb/s |
+|---|---|---|---|---|---|
+| 5 | 20 | 0 | 0 | 4,823 | 4,826 |
+| 20 | 50 | 0 | 0.002 | 3,159 | 3,330 |
+| 20 | 20 | 0 | 0.01 | 2,688 | 3,022 |
+| 20 | 20 | 0 | 0.03 | 1,412 | 1,548 |
+| 20 | 20 | 0 | 0.1 | 524 | 625 |
+| 20 | 25 | 15 | 0.004 | 3,318 | 3,354 |
+| 20 | 40 | 30 | 0.01 | 1,338 | 1,257 |
+
+The model is between 6% below and 19% above Linux 7.3, and no constant
 was fitted to them. It is most optimistic at high loss; we did not isolate why. Two kernel runs of one point differed by up to 13%.
 Against the Mathis formula it gives 1.00, 0.96, 0.88 and 0.86 at 0.1%, 0.4%, 1% and 2% loss.
 Only steady throughput was compared with the kernel. Short transfers and timers are tested against computed round trips.

@@ -2,7 +2,7 @@
 
 ## Problem
 Every process needed a feed, the store and a key that signs media. A node without them has to get the sealed stream over links that
-can be cut, replaced or too slow, and from nodes whose key may be stolen. [docs/edges.md](../docs/edges.md) has the rules.
+can be cut, replaced or too slow, and from nodes whose key may be stolen. [The manual](../docs/groups.md#subscriptions) has the rules.
 
 ## Decisions
 | Question | Options | Choice |

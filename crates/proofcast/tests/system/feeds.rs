@@ -87,7 +87,7 @@ fn late_viewer_receives_parameter_sets_that_were_sent_once() -> Result<()> {
     assert_late_viewer_decodes(&mut broadcast)
 }
 
-/// The commands are those of docs/encoders.md.
+/// The commands are those of docs/inputs.md.
 #[test]
 fn rtmp_plays_through_ffmpeg() -> Result<()> {
     let mut broadcast = create_broadcast(1)?;

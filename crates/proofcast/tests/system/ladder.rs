@@ -1,4 +1,4 @@
-//! The ladder of docs/ladder.md, with its ffmpeg command and real processes.
+//! The ladder of docs/deployment.md, with its ffmpeg command and real processes.
 
 use std::io::Read;
 use std::net::{SocketAddr, UdpSocket};
@@ -12,7 +12,7 @@ use proofcast_media::{PACKET_SIZE, RenditionFault};
 
 use crate::harness::create_broadcast;
 
-const GUIDE: &str = include_str!("../../../../docs/ladder.md");
+const GUIDE: &str = include_str!("../../../../docs/deployment.md");
 const HEIGHTS: [u32; 3] = [360, 540, 720];
 
 /// A low frame rate keeps the three encoders cheap.
@@ -31,9 +31,9 @@ fn documented_ladder_plays_each_rendition_and_survives_a_stopped_feed() -> Resul
     let mut broadcast = create_broadcast(1)?;
     run_shell(&broadcast, CREATE_MATCH)?;
     let command = GUIDE
-        .split("```sh\nffmpeg")
+        .split("\nffmpeg -nostdin -v warning")
         .nth(1)
-        .and_then(|rest| rest.split("```").next());
+        .and_then(|rest| rest.split(" &\n```").next());
     let mut command = format!(
         "exec ffmpeg -nostdin -v error{}",
         command.context("the guide has no ffmpeg command")?

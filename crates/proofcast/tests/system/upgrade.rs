@@ -12,7 +12,7 @@ use proofcast_splitter::Readiness;
 
 use crate::harness::Harness;
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const GUIDE: &str = include_str!("../../../../docs/deployment.md");
 const NO_SUCCESSOR_WARNING: &str = "no standby is ready to take over";
 
 #[test]
@@ -50,19 +50,19 @@ fn standby_without_a_feed_is_unhealthy_and_gets_the_sessions_after_a_warning() -
     Ok(())
 }
 
-/// Starts the runbook's second ffmpeg on the harness's feed.
+/// Starts the guide's ffmpeg that copies a rendition to the core nodes, on the harness's feed.
 fn start_distributor(harness: &Harness) -> Result<Process> {
-    let (_, script) = RUNBOOK.split_once("-f mpegts - |\n").unwrap();
-    let mut script = format!("exec {}", script.split_once("```").unwrap().0);
-    for (number, splitter) in (1..).zip(&harness.splitters) {
-        let address = splitter.input_address.to_string();
-        script = script.replace(&format!("splitter{number}.example.com:9000"), &address);
-    }
-    assert!(!script.contains("example.com"));
+    let (_, script) = GUIDE.split_once("\n  ffmpeg").unwrap();
+    let script = format!("exec ffmpeg{}", script.split_once(" &\n").unwrap().0);
+    let outputs = harness.splitters.iter().map(|splitter| {
+        let address = splitter.input_address;
+        format!("[f=data]srt://{address}?passphrase=test-passphrase|")
+    });
     let mut command = Command::new("sh");
     command
         .args(["-c", &script])
-        .env("PASSPHRASE", "test-passphrase")
+        .env("input", "-")
+        .env("outputs", outputs.collect::<String>())
         .stdin(Stdio::piped());
     let mut process = Process::spawn(&mut command, harness.get_path("distributor.log"))?;
     let (socket, mut input) = (

@@ -1,4 +1,4 @@
-//! The conditions under which promise 4 must hold. docs/lab.md lists them.
+//! The conditions under which promise 4 must hold. docs/attacks.md lists them.
 
 mod flood;
 #[cfg(test)]
