@@ -52,6 +52,11 @@ pub enum ShardInput {
         team_index: usize,
         peer_ids: Vec<PeerId>,
     },
+    /// The member `peer_id` is a proven forger, whose ban is not confirmed yet.
+    AnnounceProof {
+        team_index: usize,
+        peer_id: PeerId,
+    },
     CheckLiveness {
         team_index: usize,
     },
@@ -182,6 +187,8 @@ pub enum Report {
     /// An encoded proof, and the seal of the accused from the reporter's roster.
     Proof(Bytes, Option<AccountSeal>),
     Accusation(Box<Accusation>, Option<AccountSeal>),
+    /// See [`proofcast_proto::wire::MemberMessage::FormerExpulsions`].
+    FormerExpulsions(Vec<PeerId>),
 }
 
 #[derive(Clone, Default)]

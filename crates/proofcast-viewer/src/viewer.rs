@@ -582,7 +582,7 @@ impl Viewer {
                 let effects = self.roster.handle_notice(notice);
                 self.apply_roster_effects(now, effects)
             }
-            SessionEvent::Expelled(peer_ids) => self.expel_peers(peer_ids),
+            SessionEvent::Expelled(peer_ids) => self.expel_peers(now, peer_ids),
             SessionEvent::Signalling(slot, payload) => self.events.extend(
                 (self.peers.get_peer_id(slot))
                     .map(|peer_id| ViewerEvent::Signalling { peer_id, payload }),
@@ -595,7 +595,7 @@ impl Viewer {
             SessionEvent::CachedStreamRejected => self.discard_cached_stream(now),
             SessionEvent::RenditionEntered => self.enter_rendition(now),
             SessionEvent::DownlinkSample(delay) => self.record_queue_delay(now, delay),
-            SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
+            SessionEvent::SplitterChanged => self.handle_splitter_change(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),
             SessionEvent::RouteGrown => {
                 self.egress.restart_calibration(now);
@@ -613,7 +613,7 @@ impl Viewer {
             SessionEvent::BanPending { accused, proof } => {
                 self.reporter.complete_accusation(now, accused, proof)
             }
-            SessionEvent::BanConfirmed(peer_id) => self.reporter.remove_report(peer_id),
+            SessionEvent::BanConfirmed(peer_id) => self.handle_confirmation(now, peer_id),
         }
     }
 }

@@ -153,6 +153,8 @@ pub enum MemberMessage {
     /// Sets up a data channel with the neighbor in this slot. Only a stream for browsers forwards it.
     Signalling(Slot, Bytes),
     SelectRendition(RenditionRequest),
+    /// After a move, the forgers that the lost group expelled last. Some teammates may not have been told.
+    FormerExpulsions(Vec<PeerId>),
 }
 
 /// Asks for a move to a team of another rendition.

@@ -41,8 +41,17 @@ pub struct MeshChanges {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expulsion {
     pub peer_id: PeerId,
-    /// Whether the ban of its identity is durable.
-    pub is_confirmed: bool,
+    pub stage: BanStage,
+}
+
+/// How far the ban of a forger's identity has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BanStage {
+    /// The splitter has a proof and needs no other. The forger is still a member.
+    Proven,
+    Enforced,
+    /// It is enforced and durable.
+    Confirmed,
 }
 
 /// How much of the mesh a viewer has.
@@ -136,7 +145,7 @@ mod tests {
         let stream = StreamId::new(key.public_key(), Default::default());
         let expulsion = Expulsion {
             peer_id: PublicKey([9; 32]),
-            is_confirmed: false,
+            stage: BanStage::Enforced,
         };
         let changes = MeshChanges {
             expulsions: vec![expulsion; Bulletin::MAX_BODY_SIZE / 34],

@@ -41,7 +41,7 @@ pub use join_probe::{
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;
-pub use mesh::{Bulletin, Expulsion, MeshChanges, MeshNotice, MeshPosition};
+pub use mesh::{BanStage, Bulletin, Expulsion, MeshChanges, MeshNotice, MeshPosition};
 pub use move_token::{MoveRequest, MoveToken, MoveTokenKey};
 pub use playback_report::{GroupTag, MediaPath, PlaybackLabel, PlaybackReport};
 pub use reader::Malformed;

@@ -1,5 +1,8 @@
 //! The members of a mesh pass its changes on, and the splitter repairs what they withhold.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use proofcast_proto::wire::{MeshNotice, Message, Notice, Signal};
 use proofcast_proto::{ContentKind, DatagramOutcome};
 use proofcast_splitter::Limits;
@@ -38,6 +41,25 @@ fn forger_is_expelled_within_5_s_although_every_relay_withholds_the_bulletins() 
     assert!(count_unicasts(&network) >= MEMBER_COUNT / 2);
 }
 
+#[test]
+fn only_a_sample_of_a_mesh_sends_its_proofs_while_the_ban_is_unconfirmed() {
+    let mut network = start_mesh();
+    // Its entry is in a bulletin, so the members have had one.
+    network.add_viewers(1);
+    network.run_for(1_500);
+    (network.drops_commits, network.drops_server_messages) = (true, true);
+    send_forgery_from(&mut network, FORGER, FORGER + 1..MEMBER_COUNT);
+    network.run_for(3_000);
+    assert_eq!(count_holders(&network), 0);
+    let reports = (network.datagrams.iter())
+        .filter(|datagram| matches!(datagram.message, Message::Signal(Signal::ReportHalf(_))));
+    let reporter_count = BTreeSet::from_iter(reports.map(|datagram| datagram.source)).len();
+    assert!(
+        (16..MEMBER_COUNT - 4).contains(&reporter_count),
+        "{reporter_count}"
+    );
+}
+
 fn start_mesh() -> Network {
     let limits = Limits {
         prefix_join_burst: Some(100),
@@ -51,13 +73,19 @@ fn start_mesh() -> Network {
 }
 
 pub fn send_forgery(network: &mut Network) {
+    send_forgery_from(network, FORGER, 0..1);
+}
+
+pub fn send_forgery_from(network: &mut Network, forger_index: usize, victim_indices: Range<usize>) {
     let (block, _) = network.list_blocks()[0];
     network.run_for(200);
     network.datagrams.clear();
     let number = block.get_chunk_number(0);
-    let forgery = network.create_burst(FORGER, ContentKind::Chunk, number, b"forged");
-    let outcome = network.send_to_viewer(FORGER, 0, &forgery);
-    assert_eq!(outcome, DatagramOutcome::Forged);
+    let forgery = network.create_burst(forger_index, ContentKind::Chunk, number, b"forged");
+    for victim_index in victim_indices {
+        let outcome = network.send_to_viewer(forger_index, victim_index, &forgery);
+        assert_eq!(outcome, DatagramOutcome::Forged);
+    }
 }
 
 /// Counts the other viewers whose rosters list the forger.

@@ -1,13 +1,17 @@
 //! When a whole group is lost, each of its teams continues at one other group, with the same peers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofcast_proto::wire::{DeliveryMode, Message, MoveRequest, MoveToken, Notice, Signal};
 use proofcast_proto::{BlockId, DatagramOutcome};
 use proofcast_splitter::{Command, SplitterConfig, SplitterStatus, StoreEvent};
+use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{PeerTransport, ViewerConfig, ViewerEvent, ViewerProtocol};
 
-use crate::bulletins::{FORGER, count_holders_of, has_roster_change, send_forgery};
+use crate::bulletins::{
+    FORGER, count_holders_of, has_roster_change, send_forgery, send_forgery_from,
+};
 use crate::network::*;
 
 /// The longest pause of a moved viewer's output.
@@ -155,6 +159,42 @@ fn host_repeats_an_expulsion_that_was_lost_with_the_group() {
     // The rosters are compared only 2 s after the move.
     network.run_for(2_000);
     assert_eq!(count_holders_of(&network, FORGER), 0);
+}
+
+#[test]
+fn hosted_team_is_not_told_of_the_forgers_of_other_teams() {
+    let mut network = start_site(26, |_, _| {}, |_| {});
+    let forger_index = (1..26)
+        .find(|index| {
+            let peer_id = create_identity(*index).public_key();
+            (network.viewers[0].viewer.list_teammates()).any(|(_, entry)| entry.peer_id == peer_id)
+        })
+        .unwrap();
+    let teammate_count = count_holders_of(&network, forger_index);
+    network.stopped_indices.extend(LOST_INDICES);
+    network.run_for(1_500);
+    send_forgery_from(&mut network, forger_index, 0..1);
+    network.run_for(1_000);
+    assert_eq!(count_holders_of(&network, forger_index), 0);
+    let has_expulsion = |datagram: &&SentDatagram| {
+        (datagram.notices.iter()).any(|notice| matches!(notice, Notice::Expel(_)))
+    };
+    let datagrams = network.datagrams.iter().filter(has_expulsion);
+    let recipients = BTreeSet::from_iter(datagrams.map(|datagram| datagram.destination));
+    assert!(teammate_count < 25);
+    assert_eq!(recipients.len(), teammate_count);
+}
+
+#[test]
+fn team_stays_whole_when_its_first_host_answers_late() {
+    let mut network = start_site(14, |_, _| {}, |_| {});
+    network.stopped_indices.extend(LOST_INDICES);
+    network.is_dropped =
+        |datagram| (datagram.notices.iter()).any(|notice| matches!(notice, Notice::Takeover(_)));
+    network.run_for(1_400);
+    network.is_dropped = |_| false;
+    network.run_for(2_000);
+    assert_eq!(list_team_sizes(&network, &[0, 4]), [14]);
 }
 
 #[test]

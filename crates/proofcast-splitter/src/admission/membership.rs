@@ -78,6 +78,10 @@ impl Membership {
         &self.placement
     }
 
+    pub fn moves(&self) -> &MoveLog {
+        &self.moves
+    }
+
     pub fn moves_mut(&mut self) -> &mut MoveLog {
         &mut self.moves
     }

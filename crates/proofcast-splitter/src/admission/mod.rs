@@ -333,13 +333,12 @@ impl Admission {
             }
             AdmissionInput::MemberResumed(session) => {
                 if membership.resume_member(session) {
+                    BanEnforcer::repeat_expulsions(session, membership, outbox);
                     self.notify_revocations(session, outbox);
                 }
             }
             AdmissionInput::Report(session, report) => {
-                if let Some(reporter) = membership.members().get_record(session) {
-                    self.enforcer.queue_report(reporter, report);
-                }
+                (self.enforcer).queue_report((session, report), &self.records, membership)
             }
             AdmissionInput::AbsentCounts(counts) => membership.set_absent_counts(counts),
             AdmissionInput::ShardLoad(lags, spare_load) => {

@@ -90,6 +90,7 @@ impl ShardRouter {
                 ..
             }
             | ShardInput::AnnounceExpulsions { team_index, .. }
+            | ShardInput::AnnounceProof { team_index, .. }
             | ShardInput::CheckLiveness { team_index } => self
                 .inputs
                 .push_back((team_index % self.shard_count, input)),

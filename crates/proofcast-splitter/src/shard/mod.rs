@@ -229,6 +229,10 @@ impl Shard {
                 team_index,
                 peer_ids,
             } => self.announce_expulsions(now, team_index, &peer_ids),
+            ShardInput::AnnounceProof {
+                team_index,
+                peer_id,
+            } => self.members.teams[team_index].announce_proof(peer_id),
             ShardInput::CheckLiveness { team_index } => {
                 self.members.teams[team_index].start_liveness_check(now);
                 self.drain_team(now, team_index);
@@ -564,7 +568,13 @@ impl Shard {
                 (self.members.sessions).push_roster(now, id, team, Some(&state));
                 self.outputs.push_back(ShardOutput::MemberResumed(id));
             }
-            MemberMessage::RosterState(_) => {}
+            MemberMessage::FormerExpulsions(peer_ids)
+                if !team.roster().has_snapshot(location.slot) =>
+            {
+                let report = Report::FormerExpulsions(peer_ids);
+                push_report(&mut self.outputs, ShardOutput::Report(id, report))
+            }
+            MemberMessage::RosterState(_) | MemberMessage::FormerExpulsions(_) => {}
             MemberMessage::SelectRendition(request) => {
                 self.forward_rendition_request(now, id, request)
             }

@@ -41,6 +41,11 @@ impl Team {
     }
 
     /// Spares the other members that hold a proof against `peer_id` their reports.
+    pub fn announce_proof(&mut self, peer_id: PeerId) {
+        self.roster.mesh_mut().record_proof(peer_id);
+    }
+
+    /// Lets the members drop their proofs against `peer_id`.
     pub fn announce_durable_ban(&mut self, peer_id: PeerId) {
         self.roster.mesh_mut().record_confirmation(peer_id);
     }

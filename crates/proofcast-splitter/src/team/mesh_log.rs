@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Bulletin, Expulsion, MeshChanges, MeshPosition, RosterEntry, encode_message,
+    BanStage, Bulletin, Expulsion, MeshChanges, MeshPosition, RosterEntry, encode_message,
 };
 use proofcast_proto::{PeerId, Slot, Time, millis};
 
@@ -132,7 +132,7 @@ impl MeshLog {
         self.expelled.truncate(MAX_EXPELLED_COUNT - 1);
         self.expelled.push_front(Expulsion {
             peer_id,
-            is_confirmed: false,
+            stage: BanStage::Enforced,
         });
         self.removal_version = self.version;
     }
@@ -142,19 +142,26 @@ impl MeshLog {
         (self.expelled.iter()).any(|expulsion| expulsion.peer_id == peer_id)
     }
 
+    /// Announces that the splitter has a proof against `peer_id`.
+    pub fn record_proof(&mut self, peer_id: PeerId) {
+        if self.is_publishing {
+            let change = Change::from_ban(peer_id, BanStage::Proven);
+            self.replace_change(change, change);
+        }
+    }
+
     /// Announces proven forgers to the members for which [`Self::gets_bulletins`] holds.
     pub fn record_expulsions(&mut self, now: Time, peer_ids: &[PeerId]) {
         if !self.is_publishing {
             return;
         }
         for &peer_id in peer_ids {
-            let is_confirmed =
-                (self.expelled.iter()).any(|other| other.peer_id == peer_id && other.is_confirmed);
-            let change = Change::Expulsion(Expulsion {
-                peer_id,
-                is_confirmed,
-            });
-            self.replace_change(change, change);
+            let stage = (self.expelled.iter())
+                .find(|other| other.peer_id == peer_id)
+                .map_or(BanStage::Enforced, |other| other.stage);
+            let change = Change::from_ban(peer_id, stage);
+            self.changes.retain(|(_, other)| *other != change);
+            self.replace_change(Change::from_ban(peer_id, BanStage::Proven), change);
         }
         self.removal_version = self.version;
         self.retries.push_back(Retry {
@@ -166,15 +173,11 @@ impl MeshLog {
 
     /// Announces that the ban of a recently expelled forger is durable.
     pub fn record_confirmation(&mut self, peer_id: PeerId) {
-        for expulsion in &mut self.expelled {
-            expulsion.is_confirmed |= expulsion.peer_id == peer_id;
+        for expulsion in (self.expelled.iter_mut()).filter(|other| other.peer_id == peer_id) {
+            expulsion.stage = BanStage::Confirmed;
         }
-        let [unconfirmed, confirmed] = [false, true].map(|is_confirmed| {
-            Change::Expulsion(Expulsion {
-                peer_id,
-                is_confirmed,
-            })
-        });
+        let [unconfirmed, confirmed] =
+            [BanStage::Enforced, BanStage::Confirmed].map(|stage| Change::from_ban(peer_id, stage));
         if self.changes.iter().any(|(_, other)| *other == unconfirmed) {
             self.replace_change(unconfirmed, confirmed);
         }
@@ -305,6 +308,11 @@ impl MeshLog {
         }
         self.round_versions.push_back(self.version);
         let window_start = self.get_window_start();
+        // No expulsion replaces the proof against a forger that has left.
+        self.changes.retain(|(version, change)| {
+            *version > window_start
+                || !matches!(change, Change::Expulsion(expulsion) if expulsion.stage == BanStage::Proven)
+        });
         let bodies = (max_count > 0).then(|| self.split_changes(window_start));
         let Some(bodies) = bodies.filter(|bodies| bodies.len() <= max_count) else {
             self.is_publishing = false;
@@ -363,6 +371,12 @@ impl MeshLog {
 
     fn get_revision(&self, slot: Slot) -> u32 {
         self.entries.get(slot).map_or(0, |entry| entry.revision)
+    }
+}
+
+impl Change {
+    fn from_ban(peer_id: PeerId, stage: BanStage) -> Self {
+        Self::Expulsion(Expulsion { peer_id, stage })
     }
 }
 

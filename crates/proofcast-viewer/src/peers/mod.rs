@@ -27,7 +27,7 @@ use crate::sealing::SealedDatagram;
 use index::PeerIndex;
 pub(crate) use peer::Peer;
 use peer::{KEEPALIVE_INTERVAL, SETTLING_TIME};
-pub(crate) use roster::{Roster, RosterEffects};
+pub(crate) use roster::{BulletinState, Roster, RosterEffects};
 
 /// Reaches a team of 500 in half a second.
 const MAX_HELLOS_PER_TICK: usize = 20;

@@ -25,6 +25,15 @@ pub(crate) struct Roster {
     /// Indexed by slot.
     mesh: Vec<Option<RosterEntry>>,
     subscription: Option<Subscription>,
+    bulletin_state: BulletinState,
+}
+
+/// Whose bulletins the teammates have passed on.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BulletinState {
+    None,
+    FormerSplitter,
+    CurrentSplitter,
 }
 
 struct Subscription {
@@ -32,7 +41,6 @@ struct Subscription {
     position: MeshPosition,
     /// Set from a [`RosterState`] to the next notice, so that the mesh stays as claimed.
     is_frozen: bool,
-    has_bulletins: bool,
     /// Verified changes that follow a gap, by their ranges of versions.
     pending: LiteMap<(u64, u64), MeshChanges>,
     /// The teammates that have sent a bulletin with an invalid signature.
@@ -58,6 +66,7 @@ impl Roster {
             neighbors: LiteMap::new(),
             mesh: Vec::new(),
             subscription: None,
+            bulletin_state: BulletinState::None,
         }
     }
 
@@ -65,9 +74,15 @@ impl Roster {
         Some(self.subscription.as_ref()?.position)
     }
 
-    /// Returns whether a teammate has passed on a bulletin of the current splitter.
-    pub fn has_bulletins(&self) -> bool {
-        (self.subscription.as_ref()).is_some_and(|subscription| subscription.has_bulletins)
+    pub fn bulletin_state(&self) -> BulletinState {
+        self.bulletin_state
+    }
+
+    /// A new splitter has no bulletins until most members have compared their rosters with it.
+    pub fn interrupt_bulletins(&mut self) {
+        if self.bulletin_state == BulletinState::CurrentSplitter {
+            self.bulletin_state = BulletinState::FormerSplitter;
+        }
     }
 
     /// Returns the members of the mesh, who alone may read its bulletins.
@@ -135,6 +150,7 @@ impl Roster {
                 key,
                 removed_slots,
             } => {
+                self.interrupt_bulletins();
                 self.subscription = Some(Subscription {
                     key,
                     position: MeshPosition {
@@ -142,7 +158,6 @@ impl Roster {
                         version: 0,
                     },
                     is_frozen: false,
-                    has_bulletins: false,
                     pending: LiteMap::new(),
                     muted_slots: BTreeSet::new(),
                 });
@@ -155,6 +170,7 @@ impl Roster {
                     self.set_mesh_entry(slot, None, &mut effects);
                 }
                 (self.mesh, self.subscription) = (Vec::new(), None);
+                self.bulletin_state = BulletinState::None;
             }
             MeshNotice::Changes(changes) => self.apply_changes(changes, &mut effects),
             MeshNotice::Turn(bulletin, slice) => {
@@ -194,7 +210,7 @@ impl Roster {
             subscription.muted_slots.insert(sender);
             return Err(DatagramOutcome::Unauthenticated);
         }
-        subscription.has_bulletins = true;
+        self.bulletin_state = BulletinState::CurrentSplitter;
         let mut effects = RosterEffects::default();
         self.apply_changes(changes, &mut effects);
         Ok(effects)
@@ -261,7 +277,7 @@ impl Subscription {
 #[cfg(test)]
 mod tests {
     use proofcast_proto::SecretKey;
-    use proofcast_proto::wire::EdgeQuotas;
+    use proofcast_proto::wire::{BanStage, EdgeQuotas};
 
     use super::*;
     use crate::test_support::create_snapshot;
@@ -301,7 +317,7 @@ mod tests {
             entries: vec![(Slot(1), Some(create_entry(version)))],
             expulsions: vec![Expulsion {
                 peer_id: create_key(2).public_key(),
-                is_confirmed: false,
+                stage: BanStage::Enforced,
             }],
         };
         Bulletin::sign(&changes, roster.stream, &create_key(1))

@@ -28,12 +28,15 @@ const STANDBY_REPORT_DELAY: Duration = millis(300);
 /// The datagrams to a standby are not acknowledged, so each proof is sent this many times.
 const STANDBY_REPORT_COUNT: u32 = 3;
 
+/// The limit of promise 2. A suppressed proof and an expulsion are kept this long for a successor of the splitter.
+const RETENTION: Duration = millis(5_000);
+
 #[derive(Default)]
 pub(crate) struct ForgeryReporter {
     /// Newest first, at most one for each accused peer and certificate.
     reports: VecDeque<Report>,
     /// The latest teammates that a splitter expelled, newest first.
-    expelled_peers: VecDeque<PeerId>,
+    expelled_peers: VecDeque<(Time, PeerId)>,
     /// The latest teammates that [`Self::remove_forgers`] took out of a roster, newest first.
     removed_peers: VecDeque<PeerId>,
     standby_report_sent_at: Option<Time>,
@@ -51,8 +54,19 @@ struct Report {
     updated_at: Time,
     standby_report_count: u32,
     body: ReportBody,
+    stage: ReportStage,
+    /// Of the next submission, or of the removal of a suppressed report.
     due_at: Time,
     submission_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ReportStage {
+    /// It has never been submitted, because a teammate's proof may make it needless.
+    Delayed,
+    /// The splitter has a teammate's proof, and that teammate sees to the ban's durability.
+    Suppressed,
+    Active,
 }
 
 enum ReportBody {
@@ -82,7 +96,15 @@ impl ForgeryReporter {
 
     /// Returns whether this viewer holds a proof against `peer_id`, or a splitter has expelled it.
     pub fn is_proven_forger(&self, peer_id: PeerId) -> bool {
-        self.has_proof(peer_id) || self.expelled_peers.contains(&peer_id)
+        self.has_proof(peer_id) || self.is_expelled(peer_id)
+    }
+
+    /// Returns the forgers of whose expulsion some teammates may not know yet, newest first.
+    pub fn list_recent_expulsions(&self, now: Time) -> Vec<PeerId> {
+        (self.expelled_peers.iter())
+            .take_while(|(expelled_at, _)| now - *expelled_at < RETENTION)
+            .map(|(_, peer_id)| *peer_id)
+            .collect()
     }
 
     /// Drops the reports that rest on a revoked key, and compares the others with the current epoch.
@@ -122,6 +144,7 @@ impl ForgeryReporter {
             updated_at: now,
             standby_report_count: 0,
             body,
+            stage: ReportStage::Active,
             due_at: now,
             submission_count: 0,
         };
@@ -135,6 +158,10 @@ impl ForgeryReporter {
             let proof = accusation.into_proof(epoch, Evidence::Manifest(manifest));
             self.add_report(Report {
                 updated_at: now + proof_delay,
+                stage: match proof_delay.is_zero() {
+                    true => ReportStage::Active,
+                    false => ReportStage::Delayed,
+                },
                 due_at: now + proof_delay,
                 ..create_report(ReportBody::Proof(proof.to_bytes().into()))
             });
@@ -176,13 +203,23 @@ impl ForgeryReporter {
     }
 
     /// Records the identities that a splitter has expelled, and returns those that are new.
-    pub fn record_expulsions(&mut self, mut peer_ids: Vec<PeerId>) -> Vec<PeerId> {
-        peer_ids.retain(|peer_id| !self.expelled_peers.contains(peer_id));
+    pub fn record_expulsions(&mut self, now: Time, mut peer_ids: Vec<PeerId>) -> Vec<PeerId> {
+        peer_ids.retain(|peer_id| !self.is_expelled(*peer_id));
         for peer_id in &peer_ids {
             self.expelled_peers.truncate(MAX_REPORT_COUNT - 1);
-            self.expelled_peers.push_front(*peer_id);
+            self.expelled_peers.push_front((now, *peer_id));
+            self.suppress_delayed_report(now, *peer_id);
         }
         peer_ids
+    }
+
+    /// The splitter has a proof against `accused`. If the viewer has not sent its own, only a successor gets it.
+    pub fn suppress_delayed_report(&mut self, now: Time, accused: PeerId) {
+        for report in &mut self.reports {
+            if report.accused == accused && report.stage == ReportStage::Delayed {
+                (report.stage, report.due_at) = (ReportStage::Suppressed, now + RETENTION);
+            }
+        }
     }
 
     pub fn remove_report(&mut self, accused: PeerId) {
@@ -215,6 +252,7 @@ impl ForgeryReporter {
     pub fn schedule_resubmission(&mut self, now: Time) {
         for report in &mut self.reports {
             (report.due_at, report.submission_count) = (now, 0);
+            report.stage = ReportStage::Active;
         }
     }
 
@@ -223,7 +261,7 @@ impl ForgeryReporter {
         // Only the holder of an epoch's key can attest an accusation.
         self.reports.retain(|report| match report.body {
             ReportBody::Accusation(accusation) => accusation.statement.number.epoch() == epoch,
-            ReportBody::Proof(_) => true,
+            ReportBody::Proof(_) => report.stage != ReportStage::Suppressed || now < report.due_at,
         });
 
         let report = self
@@ -241,6 +279,7 @@ impl ForgeryReporter {
                 ACCUSATION_RESUBMISSION_DELAY,
             ),
         };
+        report.stage = ReportStage::Active;
         report.submission_count += 1;
         report.due_at = now + (delay * backoff_factor).min(MAX_RESUBMISSION_DELAY);
         Some(submission)
@@ -254,7 +293,9 @@ impl ForgeryReporter {
         }
         let (count, proof, seal) = (self.reports.iter_mut())
             .filter(|report| {
-                report.standby_report_count < STANDBY_REPORT_COUNT && is_due(report.updated_at)
+                report.stage != ReportStage::Suppressed
+                    && report.standby_report_count < STANDBY_REPORT_COUNT
+                    && is_due(report.updated_at)
             })
             .filter_map(|report| match &report.body {
                 ReportBody::Proof(proof) => {
@@ -266,6 +307,10 @@ impl ForgeryReporter {
         *count += 1;
         self.standby_report_sent_at = Some(now);
         Some(MemberMessage::Report(proof.clone(), seal))
+    }
+
+    fn is_expelled(&self, peer_id: PeerId) -> bool {
+        (self.expelled_peers.iter()).any(|(_, expelled)| *expelled == peer_id)
     }
 
     /// A proof under another certificate stays, because an accusation may never become a proof.

@@ -4,13 +4,22 @@ use super::*;
 use crate::test_support::*;
 
 fn create_reporter(content: Content, signing_key: u8, kind: ForgeryKind) -> ForgeryReporter {
+    create_delayed_reporter(content, signing_key, kind, Duration::ZERO)
+}
+
+fn create_delayed_reporter(
+    content: Content,
+    signing_key: u8,
+    kind: ForgeryKind,
+    delay: Duration,
+) -> ForgeryReporter {
     let forgery = Forgery {
         statement: RelayStatement::new(&content),
         sender: create_arrival(content, signing_key).sender.unwrap(),
         kind,
     };
     let mut reporter = ForgeryReporter::default();
-    reporter.handle_forgery(Time::ZERO, forgery, &Fixture::new(0).epochs, Duration::ZERO);
+    reporter.handle_forgery(Time::ZERO, forgery, &Fixture::new(0).epochs, delay);
     reporter
 }
 
@@ -47,6 +56,31 @@ fn proof_is_resubmitted_with_backoff_until_it_is_removed() {
 }
 
 #[test]
+fn delayed_proof_that_the_splitter_does_not_need_goes_only_to_a_successor() {
+    let accused = create_entry(0).peer_id;
+    for (is_sent_before, has_successor) in [(false, false), (false, true), (true, false)] {
+        let kind = ForgeryKind::ManifestMismatch(create_block(0, 0).manifest);
+        let mut reporter = create_delayed_reporter(create_forged_chunk(0, 0), 0, kind, millis(600));
+        if is_sent_before {
+            assert!(reporter.poll_submission(get_time(600), Epoch(1)).is_some());
+        }
+        reporter.suppress_delayed_report(get_time(600), accused);
+        let now = get_time(2_000);
+        assert_eq!(
+            reporter.poll_submission(now, Epoch(1)).is_some(),
+            is_sent_before
+        );
+        assert_eq!(reporter.poll_standby_report(now).is_some(), is_sent_before);
+        if has_successor {
+            reporter.schedule_resubmission(now);
+        }
+        let submission = reporter.poll_submission(now + RETENTION, Epoch(1));
+        assert_eq!(submission.is_some(), is_sent_before || has_successor);
+        assert_eq!(reporter.has_reports(), submission.is_some());
+    }
+}
+
+#[test]
 fn manifest_turns_an_accusation_into_a_proof_or_withdraws_it() {
     let block = create_block(0, 0);
     for (content, is_forged) in [
@@ -78,8 +112,11 @@ fn accusation_is_submitted_only_in_its_own_epoch() {
 #[test]
 fn proven_and_expelled_peers_are_removed_from_later_rosters() {
     let (mut reporter, expelled) = (report_mismatch(0), vec![create_entry(1).peer_id]);
-    assert_eq!(reporter.record_expulsions(expelled.clone()), expelled);
-    assert_eq!(reporter.record_expulsions(expelled), []);
+    assert_eq!(
+        reporter.record_expulsions(Time::ZERO, expelled.clone()),
+        expelled
+    );
+    assert_eq!(reporter.record_expulsions(Time::ZERO, expelled), []);
     let mut update = create_snapshot(3);
     reporter.remove_forgers(&mut update);
     assert!((update.entries.iter().map(|(_, entry)| entry.is_some())).eq([false, false, true]));

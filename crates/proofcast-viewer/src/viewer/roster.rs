@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
-use proofcast_proto::wire::{Bulletin, DeliveryMode, MAX_NEIGHBOR_COUNT, Slice};
+use proofcast_proto::wire::{
+    BanStage, Bulletin, DeliveryMode, Expulsion, MAX_NEIGHBOR_COUNT, MemberMessage, Slice,
+};
 use proofcast_proto::{DatagramOutcome, PeerId, Slot, Time, millis};
 use rand::Rng;
 
 use super::Viewer;
 use crate::api::ViewerEvent;
 use crate::messages::Forgery;
-use crate::peers::{PeerChange, RosterEffects};
+use crate::peers::{BulletinState, PeerChange, RosterEffects};
 
 /// A forged burst reaches up to half of a mesh, and one proof suffices. So the other members wait for this
-/// long, in which a bulletin confirms the ban. It leaves the splitter's retry within promise 2.
+/// long, in which a bulletin shows that the splitter has one. It leaves the splitter's retry within promise 2.
 const REPORT_DELAY: Duration = millis(600);
 
 impl Viewer {
@@ -24,12 +26,33 @@ impl Viewer {
             .paths()
             .and_then(|paths| paths.get_status().mode);
         let can_wait = mode == Some(DeliveryMode::Mesh)
-            && self.roster.has_bulletins()
             && forgery.sender.account_seal.is_none()
             && self.config.monitor_credential.is_none();
-        let must_wait =
-            can_wait && self.random.random_range(0..=self.peers.peer_count()) > MAX_NEIGHBOR_COUNT;
-        REPORT_DELAY * u32::from(must_wait)
+        let delay = match self.roster.bulletin_state() {
+            _ if !can_wait => return Duration::ZERO,
+            BulletinState::None => return Duration::ZERO,
+            // The expulsion itself must end the wait. It may await its ban for 0.8 s, but needs no retry.
+            BulletinState::FormerSplitter => REPORT_DELAY * 2,
+            BulletinState::CurrentSplitter => REPORT_DELAY,
+        };
+        let must_wait = self.random.random_range(0..=self.peers.peer_count()) > MAX_NEIGHBOR_COUNT;
+        delay * u32::from(must_wait)
+    }
+
+    /// Gives a new splitter the proofs that it may lack, and a host the expulsions that teammates may lack.
+    pub(super) fn handle_splitter_change(&mut self, now: Time) {
+        self.reporter.schedule_resubmission(now);
+        self.roster.interrupt_bulletins();
+        let peer_ids = self.reporter.list_recent_expulsions(now);
+        if self.session.moved_at() == Some(now) && !peer_ids.is_empty() {
+            (self.session).send_member_message(now, &MemberMessage::FormerExpulsions(peer_ids));
+        }
+    }
+
+    /// The group may be lost before it has announced the expulsion, and this viewer then tells the host.
+    pub(super) fn handle_confirmation(&mut self, now: Time, peer_id: PeerId) {
+        self.expel_peers(now, vec![peer_id]);
+        self.reporter.remove_report(peer_id);
     }
 
     pub(super) fn handle_bulletin(
@@ -53,14 +76,14 @@ impl Viewer {
             mut update,
             turn,
         } = effects;
-        self.expel_peers(
-            expulsions
-                .iter()
-                .map(|expulsion| expulsion.peer_id)
-                .collect(),
-        );
-        for expulsion in expulsions.iter().filter(|expulsion| expulsion.is_confirmed) {
-            self.reporter.remove_report_without_seal(expulsion.peer_id);
+        for Expulsion { peer_id, stage } in expulsions {
+            match stage {
+                BanStage::Proven => self.reporter.suppress_delayed_report(now, peer_id),
+                _ => self.expel_peers(now, vec![peer_id]),
+            }
+            if stage == BanStage::Confirmed {
+                self.reporter.remove_report_without_seal(peer_id);
+            }
         }
         if update.own_entry.is_some() || !update.entries.is_empty() {
             self.reporter.update_trust(self.session.epochs());
@@ -77,8 +100,8 @@ impl Viewer {
         }
     }
 
-    pub(super) fn expel_peers(&mut self, peer_ids: Vec<PeerId>) {
-        for peer_id in self.reporter.record_expulsions(peer_ids) {
+    pub(super) fn expel_peers(&mut self, now: Time, peer_ids: Vec<PeerId>) {
+        for peer_id in self.reporter.record_expulsions(now, peer_ids) {
             let change = self.peers.remove_peer(peer_id);
             self.counters.expelled_peer_count +=
                 u64::from(change.is_some() || self.reporter.has_removed(peer_id));

@@ -14,7 +14,7 @@ use proofcast_proto::{AccountId, BlockId, PeerId, PerRendition, Proof, SessionId
 
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
-use self::expulsion_queue::ExpulsionQueue;
+use self::expulsion_queue::{ExpulsionQueue, MAX_RETAINED_COUNT};
 pub use self::move_log::MoveLog;
 use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
 use super::member_table::{MemberTable, RelaySource};
@@ -22,7 +22,7 @@ use super::membership::Membership;
 use crate::event::{Ban, BanKey, SplitterEvent};
 use crate::message::{Report, ShardInput};
 use crate::outbox::Outbox;
-use crate::record::{AccountLink, MemberRecord};
+use crate::record::AccountLink;
 use crate::server_message::ServerMessage;
 
 /// At half a core, this exposes 10,000 first-time liars within the 5 s of promise 2.
@@ -47,6 +47,8 @@ pub struct BanEnforcer {
     /// The part of this tick's share that is used.
     check_count: usize,
     expulsions: ExpulsionQueue,
+    /// The banned identities that members have named since the last announcement, with those members' team indices.
+    listed_forgers: Vec<(usize, PeerId)>,
     unknown_peer_ban_limiter: FairBudget,
     rejected_report_count: u64,
     expulsion_count: u64,
@@ -80,6 +82,7 @@ impl BanEnforcer {
             accusations: PendingRequests::default(),
             check_count: 0,
             expulsions: ExpulsionQueue::default(),
+            listed_forgers: Vec::new(),
             unknown_peer_ban_limiter: FairBudget::new(
                 UNKNOWN_PEER_BANS_PER_SECOND,
                 UNKNOWN_PEER_BAN_BURST,
@@ -113,8 +116,21 @@ impl BanEnforcer {
         }
     }
 
-    pub fn queue_report(&mut self, reporter: &MemberRecord, report: Report) {
+    pub fn queue_report(
+        &mut self,
+        (session, report): (SessionId, Report),
+        records: &RecordSet,
+        membership: &Membership,
+    ) {
+        let members = membership.members();
+        let Some(reporter) = members.get_record(session) else {
+            return;
+        };
         let report = match report {
+            Report::FormerExpulsions(peer_ids) => {
+                let peer_ids = peer_ids.into_iter().take(MAX_RETAINED_COUNT);
+                return self.record_listed_forgers(session, peer_ids, members, records);
+            }
             Report::Accusation(accusation, seal) => {
                 QueuedReport::Accusation(accusation, seal, reporter.rendition)
             }
@@ -235,9 +251,30 @@ impl BanEnforcer {
         }
         let session = reporter.session;
         self.reports.finish_report(session, priority);
+        self.record_listed_forgers(session, [accused], conditions.membership.members(), records);
         if let Some(proof) = (records.add_reporter(accused, session)).filter(|_| is_accusation) {
             outbox.send_notice(session, Notice::PendingBan { accused, proof });
         }
+    }
+
+    /// Notes that the team of `reporter` may list those of `peer_ids` that are banned, and are no members here.
+    fn record_listed_forgers(
+        &mut self,
+        reporter: SessionId,
+        peer_ids: impl IntoIterator<Item = PeerId>,
+        members: &MemberTable,
+        records: &RecordSet,
+    ) {
+        let Some(location) = members.get_location(reporter) else {
+            return;
+        };
+        let forgers = (peer_ids.into_iter()).filter(|peer_id| {
+            records.bans().contains_peer(peer_id)
+                && (members.find_record(*peer_id))
+                    .and_then(|record| members.get_location(record.session))
+                    .is_none_or(|own| own.team_index != location.team_index)
+        });
+        (self.listed_forgers).extend(forgers.map(|peer_id| (location.team_index, peer_id)));
     }
 
     /// Decides whether to store a ban of the proven forger `peer_id`, and charges it to the address
@@ -281,11 +318,17 @@ impl BanEnforcer {
         membership: &mut Membership,
         outbox: &mut Outbox,
     ) {
-        let former_members = membership.moves_mut().poll_forgers(now);
+        let member_count = membership.members().member_count();
+        let batch = (self.expulsions).poll_batch(now, is_active, records.bans(), member_count);
+        let moves = membership.moves_mut();
+        for (team_index, peer_ids) in &batch.forgers_by_team {
+            moves.record_announcement(*team_index, peer_ids);
+        }
+        for (team_index, peer_id) in self.listed_forgers.drain(..) {
+            moves.record_listed_forger(team_index, peer_id);
+        }
+        let former_members = moves.poll_forgers(now, records.bans());
         let members = membership.members();
-        let batch =
-            self.expulsions
-                .poll_batch(now, is_active, records.bans(), members.member_count());
         for peer_id in batch.expelled_peers {
             outbox.push_event(SplitterEvent::Expelled { peer_id });
         }
@@ -298,6 +341,17 @@ impl BanEnforcer {
                     peer_ids,
                 });
             }
+        }
+    }
+
+    /// Tells a hosted member, whose stream has just opened, what its team has been told since the move.
+    pub fn repeat_expulsions(session: SessionId, membership: &Membership, outbox: &mut Outbox) {
+        if let Some(location) = membership.members().get_location(session)
+            && let Some(peer_ids) = membership
+                .moves()
+                .list_announced_forgers(location.team_index)
+        {
+            outbox.send_notice(session, Notice::Expel(peer_ids));
         }
     }
 
@@ -328,6 +382,14 @@ impl BanEnforcer {
             ..key.into()
         };
         records.handle_input(now, RecordInput::Proven(ban, evidence));
+        if let Some(record) = members.find_record(key.peer_id)
+            && let Some(location) = members.get_location(record.session)
+        {
+            outbox.send_to_shard(ShardInput::AnnounceProof {
+                team_index: location.team_index,
+                peer_id: key.peer_id,
+            });
+        }
         priority
     }
 
@@ -385,8 +447,7 @@ impl BanEnforcer {
                 .map(|record| record.session),
         );
         if !key.is_pardon {
-            let is_member = members.find_record(key.peer_id).is_some();
-            (membership.moves_mut()).record_ban(now, key.peer_id, is_member);
+            membership.moves_mut().record_ban(key.peer_id);
         }
         for session in sessions {
             if let Some(location) = membership.members().get_location(session)

@@ -24,6 +24,10 @@ use crate::status::{GroupStatus, StaleGroup};
 /// and one at a core node, and the rest is for jitter.
 const LOSS_TIMEOUT: Duration = millis(450);
 
+/// A team's next host waits this long for the one before it. That one may first be asked 0.5 s after the loss is
+/// known, then assembles the team, and may be a continent away. A shorter wait splits the team between the two.
+const HOST_TIMEOUT: Duration = millis(1_500);
+
 /// A group without a new record for this long has no active splitter. It exceeds the 3 s of a takeover.
 const RECORD_TIMEOUT: Duration = millis(3_500);
 
@@ -200,7 +204,7 @@ impl Directory {
     }
 
     /// Returns whether the group of `claim` is lost, and it is this group's turn to host the team. Each
-    /// earlier host that seems able to has [`LOSS_TIMEOUT`] for that, since it may know less than this one.
+    /// earlier host that seems able to has [`HOST_TIMEOUT`] for that, since it may know less than this one.
     pub fn should_host(&self, now: Time, claim: &MoveClaim) -> bool {
         let Some(rank) = (claim.hosts.iter()).position(|group| *group == self.own_group) else {
             return false;
@@ -214,7 +218,7 @@ impl Directory {
         let lost_at = entry.map_or(Time::MIN, Entry::get_loss_time);
         self.is_current(now)
             && claim.team.group != self.own_group
-            && now >= lost_at.max(self.started_at) + LOSS_TIMEOUT * earlier_count as u32
+            && now >= lost_at.max(self.started_at) + HOST_TIMEOUT * earlier_count as u32
     }
 
     /// Returns the region of each group that has one, by name.
