@@ -403,7 +403,11 @@ impl Default for Join {
 impl Join {
     /// Returns the version of an encoded join. Every version keeps these first two bytes.
     pub fn read_version(message: &[u8]) -> Option<u8> {
-        message.strip_prefix(&[0])?.first().copied()
+        match *message {
+            // In version 3, the join of a ticketed viewer that has waited for a match has the tag 2.
+            [0, version, ..] | [2, version @ 3, ..] => Some(version),
+            _ => None,
+        }
     }
 }
 

@@ -72,6 +72,15 @@ fn replayed_roster_datagrams_do_not_restore_a_departed_member() {
 
 #[test]
 fn join_of_another_version_is_refused_whatever_its_layout() {
+    assert_version_refusal(&[0, PROTOCOL_VERSION + 1, 0xff]);
+}
+
+#[test]
+fn join_of_version_3_with_a_waiting_pass_is_refused() {
+    assert_version_refusal(&[2, 3, 0xff]);
+}
+
+fn assert_version_refusal(join: &[u8]) {
     let mut network = Network::start();
     let (splitter, connection) = (&mut network.splitters[0], ConnectionId(u64::MAX));
     let peer_id = create_identity(TEAM_SIZE).public_key();
@@ -84,11 +93,7 @@ fn join_of_another_version_is_refused_whatever_its_layout() {
             queue_delay: Duration::ZERO,
         },
     );
-    splitter.handle_connection(
-        network.now,
-        connection,
-        ConnectionEvent::Message(&[0, PROTOCOL_VERSION + 1, 0xff]),
-    );
+    splitter.handle_connection(network.now, connection, ConnectionEvent::Message(join));
     let message = take_first_reply(splitter);
     let expected = SplitterMessage::Refusal(Refusal::IncompatibleVersion(PROTOCOL_VERSION));
     assert_eq!(message, encode_message(&expected));
