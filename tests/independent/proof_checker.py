@@ -31,6 +31,8 @@ CHUNK_KIND = 0
 MANIFEST_KIND = 1
 ADDRESS_PATTERN = r"[^/,\s]+:[0-9]+"
 NAME_PATTERN = r"[a-z0-9](?:[a-z0-9._-]{0,62}[a-z0-9])?"
+# The stream of a rendition above the lowest has a suffix, which no link has.
+PROOF_NAME_PATTERN = rf"(?:{NAME_PATTERN})?(?:~[1-5])?"
 LINK_PATTERN = (
     rf"proofcast://{ADDRESS_PATTERN}(?:,{ADDRESS_PATTERN}){{0,63}}"
     rf"/([0-9a-fA-F]{{64}})(?:/{NAME_PATTERN})?/*"
@@ -122,7 +124,7 @@ def parse_extension(extension: bytes, root_key: bytes) -> tuple[bytes, bytes]:
         raise InvalidProofError(f"extension length {len(extension)} is too small")
     expiry, name_length = EXTENSION_HEADER.unpack_from(extension)
     name = extension[EXTENSION_HEADER.size :]
-    is_valid = re.fullmatch(NAME_PATTERN.encode(), name) if name else expiry != 0
+    is_valid = re.fullmatch(PROOF_NAME_PATTERN.encode(), name) if name else expiry != 0
     if len(name) != name_length or not is_valid:
         raise InvalidProofError(f"invalid extension {extension!r}")
     return extension[:8] if expiry else b"", compute_stream(root_key, name)

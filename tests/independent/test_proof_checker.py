@@ -5,6 +5,7 @@ import itertools
 import re
 import struct
 import subprocess
+import tarfile
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -67,6 +68,15 @@ class ProofCheckerTest(unittest.TestCase):
     def test_fixture_is_valid_with_the_link_of_any_stream_of_its_broadcaster(self) -> None:
         for fixture in FIXTURE_PROOFS:
             self.assert_validity(fixture, True, f"{FIXTURE_LINK}/other")
+
+    def test_proofs_from_a_rendition_of_a_ladder_are_valid(self) -> None:
+        path = REPOSITORY / "crates/proofcast/tests/fixtures/site-0.3.0-sqlite.tar.gz"
+        with tarfile.open(path) as site:
+            files = {entry.name: file.read() for entry in site if (file := site.extractfile(entry))}
+        proofs = [content for name, content in files.items() if name.endswith(".proof")]
+        self.assertTrue(any(proof.endswith(b"~1") for proof in proofs))
+        for proof in proofs:
+            self.assert_validity(proof, True, files["stream.link"].decode())
 
     def test_extension_cannot_be_added_removed_or_replaced(self) -> None:
         for fixture, expiry, name in itertools.product(FIXTURE_PROOFS, (0, 1), (b"", b"other")):

@@ -146,6 +146,41 @@ fn every_range_decodes_from_a_partial_and_from_a_whole_body() {
     }
 }
 
+/// Returns the data chunks of a stored body, each verified against the root key of `stream`.
+fn verify_stored_body(stream: StreamId, body: &'static [u8]) -> Vec<Content> {
+    let body = Bytes::from_static(body);
+    let object = BlockObject::parse(&body).unwrap();
+    let epoch = object.certificate().verify(stream).unwrap();
+    let block = object.manifest().header().block;
+    let manifest_bytes = object.manifest().as_bytes().clone();
+    let manifest = VerifiedManifest::verify(&epoch, block, manifest_bytes).unwrap();
+    let fetch = BlockFetch::for_whole_block(block);
+    let chunks = (fetch.decode_response(stream, &body, false).unwrap()).split_off(1);
+    for chunk in &chunks {
+        manifest.verify_chunk(chunk.clone()).unwrap();
+    }
+    chunks
+}
+
+#[test]
+fn block_that_release_0_2_0_served_verifies() {
+    let root_key = "04bad5dc01a7eb960314b9694cfcb7b5ad11d73530010f707b748f2d5c619e9a";
+    let stream = StreamId::from_root_key(root_key.parse().unwrap());
+    let body = include_bytes!("../../tests/fixtures/version_2.block");
+    assert_eq!(verify_stored_body(stream, body).len(), 2);
+}
+
+#[test]
+fn encrypted_block_of_release_0_3_0_verifies_and_decrypts() {
+    let epoch = create_epoch(u64::MAX);
+    let body = include_bytes!("../../tests/fixtures/version_3.block");
+    let key = BlockKeySchedule::new(&[9; 32], epoch.stream())
+        .derive_key(epoch.certificate().key, BlockId::new(EPOCH, 5));
+    let media = (verify_stored_body(epoch.stream(), body).into_iter())
+        .flat_map(|chunk| key.decrypt_chunk(chunk.number(), chunk.payload()).unwrap());
+    assert_eq!(Vec::from_iter(media), [0x47; CHUNK_SIZE + PACKET_SIZE]);
+}
+
 #[test]
 fn stale_and_truncated_blocks_are_rejected() {
     let epoch = create_epoch(0);

@@ -27,6 +27,7 @@ mod partitions;
 mod proxy;
 mod records;
 mod regions;
+mod released_sites;
 mod reports;
 mod restarts;
 mod restore;
