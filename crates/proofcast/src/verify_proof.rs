@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use proofcast_proto::{ContentKind, Evidence, Proof};
+use proofcast_proto::{ContentKind, Evidence, Proof, RenditionIndex};
 
 use crate::arguments::load_link;
 
@@ -44,9 +44,16 @@ pub fn run_command(Arguments { file, link }: Arguments) -> anyhow::Result<()> {
     if let Evidence::Attestation(_) = proof.evidence {
         println!("the splitter held that signature before it issued the number");
     }
+    let stream_name = proof.epoch.stream_name;
     println!(
         "the epoch belongs to stream {} and splitter key {}",
-        proof.epoch.stream_name, proof.epoch.splitter.subject
+        stream_name.get_broadcast(),
+        proof.epoch.splitter.subject
     );
+    let rendition = stream_name.get_rendition();
+    if rendition != RenditionIndex::LOWEST {
+        let number = rendition.0 + 1;
+        println!("the chunk is of rendition {number}, counted from the lowest");
+    }
     Ok(())
 }

@@ -244,7 +244,8 @@ impl Demo {
                 .broadcast
                 .verify_ban(peer_id)
                 .context("promise 3 is broken")?;
-            self.print_event(&format!("PROOF     {}", verdict.trim()));
+            let summary = verdict.lines().next().unwrap_or_default();
+            self.print_event(&format!("PROOF     {summary}"));
         }
         if self.list_attackers("accuse").next().is_some() {
             self.broadcast.splitters[ACTIVE_EDGE]
