@@ -238,10 +238,9 @@ impl Counts {
             .chain(parts)
             .fold(0, u64::max)
     }
-}
 
-impl AddAssign for Counts {
-    fn add_assign(&mut self, other: Self) {
+    /// Adds all of `other` but its parts.
+    pub fn add_own_counts(&mut self, other: &Self) {
         self.active_ms += other.active_ms;
         self.audience_ms += other.audience_ms;
         self.viewer_second_count += other.viewer_second_count;
@@ -252,10 +251,20 @@ impl AddAssign for Counts {
         self.expulsion_count += other.expulsion_count;
         self.sources.peer_byte_count += other.sources.peer_byte_count;
         self.sources.cache_byte_count += other.sources.cache_byte_count;
-        for (path, count) in other.sources.viewer_seconds_by_path {
-            *self.sources.viewer_seconds_by_path.entry(path).or_default() += count;
+        let seconds_by_path = &mut self.sources.viewer_seconds_by_path;
+        for (path, count) in &other.sources.viewer_seconds_by_path {
+            match seconds_by_path.get_mut(path) {
+                Some(sum) => *sum += count,
+                None => _ = seconds_by_path.insert(path.clone(), *count),
+            }
         }
         self.store_outage_ms += other.store_outage_ms;
+    }
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.add_own_counts(&other);
         for (part, counts) in other.parts {
             *self.parts.entry(part).or_default() += counts;
         }
