@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Times the commands and interfaces of `proofcast` builds on a small and a large broadcast.
 
-The builds take turns, and the output is a table of ranges. A row is empty where a build lacks the
-feature. A `libproofcast.so` beside a binary is timed too. It needs Linux and ffmpeg, and uses fixed
-loopback ports, so run it through scripts/isolate.sh.
+The builds take turns, and the output has the range of the trials' medians. A cell is empty where
+a build lacks the feature. A `libproofcast.so` beside a binary is timed too. It needs Linux and
+ffmpeg, and uses fixed loopback ports, so run it through scripts/isolate.sh.
 """
 
 import argparse
@@ -22,6 +22,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 SECRET = "a ticket secret of at least 32 bytes"
@@ -31,6 +32,10 @@ VIEWER_URL = "http://127.0.0.1:8000"
 VIEWER_COUNT = 24
 WARMUP_S = 10
 CPU_INTERVAL_S = 8
+JOIN_COUNT = 5
+REQUEST_COUNT = 10
+# More than the tables that precede the first keyframe.
+FIRST_MEDIA_SIZE = 16_384
 TIMEOUT_S = 60
 STATE_WATCHING = 1
 UNLIMITED_UPLOAD = ctypes.c_uint32(2**32 - 1)
@@ -54,7 +59,7 @@ class Trial:
 
     def __init__(self, binary: Path, workload: Workload, directory: Path, stack: ExitStack) -> None:
         self.binary, self.workload, self.directory, self.stack = binary, workload, directory, stack
-        self.results: dict[str, float] = {}
+        self.results: dict[str, list[float]] = defaultdict(list)
 
     def run_steps(self, clip: Path) -> None:
         self.time_command("init", "init . --splitter 127.0.0.1:7000")
@@ -69,7 +74,7 @@ class Trial:
             )
             wait_until(lambda: fetch_url(f"{ADMIN_URL}/healthz"))
         self.measure_viewers(splitter)
-        self.time_joins()
+        self.repeat_join(self.time_watch_start)
         self.time_bans()
         for path in ("/", "/api/status", "/metrics", "/api/bans"):
             self.time_request(f"admin {path}", ADMIN_URL + path)
@@ -77,7 +82,7 @@ class Trial:
         if "--allow-origin" in self.run_command("watch --help"):
             self.time_hls()
         if (library_path := self.binary.with_name("libproofcast.so")).exists():
-            self.time_library(ctypes.CDLL(str(library_path)))
+            self.repeat_join(partial(self.time_library, ctypes.CDLL(str(library_path))))
         if "  report " in self.run_command("--help"):
             self.time_command("bans pardon", f"bans pardon forger {CONFIG}")
             self.time_match()
@@ -98,23 +103,23 @@ class Trial:
         time.sleep(CPU_INTERVAL_S)
         for name, team in teams.items():
             cpu_s = sum(map(read_cpu_seconds, team)) - start_s[name]
-            self.results[f"{name} millicores"] = 1e3 * cpu_s / len(team) / CPU_INTERVAL_S
+            self.results[f"{name} millicores"] = [1e3 * cpu_s / len(team) / CPU_INTERVAL_S]
             for label, field in (("peak", "VmHWM"), ("private", "RssAnon")):
                 sizes_mib = (read_memory_mib(process, field) for process in team)
-                self.results[f"{name} {label} MiB"] = max(sizes_mib)
+                self.results[f"{name} {label} MiB"] = [max(sizes_mib)]
 
-    def time_joins(self) -> None:
-        """Records the median time from the launch of `watch` to its first byte of output."""
-        times_ms = []
-        for index in range(5):
-            with self.record_time("watch start"):
-                viewer = self.spawn_command(format_watch_command(f"late{index}", 0), True)
-                assert viewer.stdout and viewer.stdout.read(1)
-            times_ms.append(self.results["watch start"])
-            viewer.terminate()
-            # Spreads the joins over the GOP.
-            time.sleep(0.37)
-        self.results["watch start"] = statistics.median(times_ms)
+    def repeat_join(self, time_join: Callable[[str], None]) -> None:
+        """Spreads the joins over one GOP. Each has a new account."""
+        for _ in range(JOIN_COUNT):
+            time_join(f"late{time.time_ns()}")
+            time.sleep(2 / JOIN_COUNT)
+
+    def time_watch_start(self, account: str) -> None:
+        with self.record_time("watch start"):
+            viewer = self.spawn_command(format_watch_command(account, 0), True)
+            assert viewer.stdout and len(viewer.stdout.read(FIRST_MEDIA_SIZE)) == FIRST_MEDIA_SIZE
+        viewer.stdout.close()
+        viewer.terminate()
 
     def time_bans(self) -> None:
         ticket = create_ticket("forger")
@@ -144,9 +149,9 @@ class Trial:
         self.time_request("HLS playlist", playlist_url)
         self.time_request("HLS segment", fetch_last_uri(playlist_url))
 
-    def time_library(self, library: ctypes.CDLL) -> None:
+    def time_library(self, library: ctypes.CDLL, account: str) -> None:
         link = (self.directory / "stream.link").read_bytes().strip()
-        ticket, viewer, state = create_ticket("app").encode(), ctypes.c_void_p(), ctypes.c_int()
+        ticket, viewer, state = create_ticket(account).encode(), ctypes.c_void_p(), ctypes.c_int()
 
         def is_watching() -> bool:
             assert library.proofcast_get_status(viewer, ctypes.byref(state), None) == 0
@@ -179,14 +184,12 @@ class Trial:
     def record_time(self, name: str) -> Iterator[None]:
         started_at = time.perf_counter()
         yield
-        self.results[name] = 1e3 * (time.perf_counter() - started_at)
+        self.results[name].append(1e3 * (time.perf_counter() - started_at))
 
     def time_request(self, name: str, url: str) -> None:
-        request_count = 10
-        with self.record_time(name):
-            for _ in range(request_count):
+        for _ in range(REQUEST_COUNT):
+            with self.record_time(name):
                 fetch_url(url)
-        self.results[name] /= request_count
 
     def time_command(self, name: str, arguments: str) -> str:
         with self.record_time(name):
@@ -224,8 +227,8 @@ def main() -> None:
             with tempfile.TemporaryDirectory() as site, ExitStack() as stack:
                 trial = Trial(binary.resolve(), workload, Path(site), stack)
                 trial.run_steps(clips[workload])
-            for name, value in trial.results.items():
-                samples[name].setdefault((workload, binary), []).append(value)
+            for name, values in trial.results.items():
+                samples[name].setdefault((workload, binary), []).append(statistics.median(values))
     print("|", *(f"{workload.name}, {binary.name}" for workload, binary in columns), sep="|")
     print("|---" * (len(columns) + 1))
     for name, row in samples.items():
