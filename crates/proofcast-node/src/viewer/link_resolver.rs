@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::task::JoinSet;
 
 use crate::network::SystemNetwork;
@@ -49,5 +51,34 @@ impl LinkResolver {
             lists.push(self.initial_addresses.clone());
         }
         Some(lists.concat())
+    }
+
+    /// Waits until [`Self::poll_addresses`] would return addresses. It is cancel-safe.
+    pub async fn wait_for_change(&self) {
+        // A clone's read leaves the change for `poll_addresses`.
+        let mut watchers = self.watchers.clone();
+        let mut changes =
+            FuturesUnordered::from_iter(watchers.iter_mut().map(NameWatcher::wait_for_change));
+        if changes.next().await.is_none() {
+            std::future::pending().await
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn lookup_ends_the_wait_until_its_addresses_are_polled() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 7000));
+        let mut resolver = LinkResolver::new(vec![address.to_string()], Vec::new());
+        assert_eq!(resolver.wait_for_change().now_or_never(), None);
+        assert_eq!(resolver.poll_addresses(), None);
+        resolver.wait_for_change().await;
+        assert_eq!(resolver.poll_addresses(), Some(vec![address]));
+        assert_eq!(resolver.wait_for_change().now_or_never(), None);
     }
 }

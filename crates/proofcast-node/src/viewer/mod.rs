@@ -192,14 +192,19 @@ impl Playback {
     /// Handles all events of one wakeup together, so they share one notification of the players.
     async fn play_until_refused(&mut self) -> Refusal {
         let mut chunks = Vec::new();
+        if self.lacks_addresses {
+            self.refresh_link_addresses();
+        }
         loop {
             self.apply_renewed_ticket();
+            let is_searching = self.driver.protocol().is_searching();
             let mut next_event = tokio::select! {
                 biased;
                 Some(command) = self.commands.recv() => {
                     self.apply_command(command);
                     None
                 }
+                () = self.link_resolver.wait_for_change(), if is_searching => None,
                 result = timeout(MAX_STATUS_AGE, self.driver.receive_event()) => result.ok(),
             };
             while let Some(event) = next_event {
