@@ -141,7 +141,7 @@ async fn run_splitter(
     if let Some(origin) = origin {
         info!("serving blocks to caches on {}", origin.local_address());
         driver.attach_origin(origin);
-    } else if config.cdn_url.is_some() {
+    } else if is_core && config.cdn_url.is_some() {
         warn!(
             "cdn_url is set, but the cache gets no blocks from this process; set --origin or origin_address"
         );
