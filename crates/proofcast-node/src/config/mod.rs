@@ -1,6 +1,7 @@
 //! `splitter.toml`: one file for every splitter of a broadcaster.
 
 mod init;
+mod link_order;
 mod position;
 mod regions;
 mod spool;
@@ -124,17 +125,8 @@ impl ConfigFile {
         proofcast_store::open_existing_store(&self.store, create_scope(self.stream))
     }
 
-    /// Returns the link with each group's first address, then each group's second, and so on, up to
-    /// the capacity of a link.
     pub fn create_link(&self) -> Result<StreamLink, StreamLinkError> {
-        let addresses = (0..MAX_GROUP_SIZE)
-            .flat_map(|index| {
-                self.groups
-                    .values()
-                    .filter_map(move |group| group.get(index))
-            })
-            .take(StreamLink::MAX_SPLITTER_COUNT);
-        let mut link = StreamLink::new(self.stream, addresses.cloned().collect())?;
+        let mut link = StreamLink::new(self.stream, link_order::list_link_addresses(self))?;
         link.cdn_url.clone_from(&self.cdn_url);
         let browsers = self.browsers.clone().unwrap_or_default();
         link.with_gateways(browsers.gateway_urls, browsers.stun_servers)

@@ -103,7 +103,7 @@ pub enum Notice {
     },
     /// Replaces [`Welcome::standbys`].
     Standbys(Vec<SocketAddr>),
-    /// The splitters of each other group, in the order in which to try the groups if the own one fails.
+    /// The splitters of a few other groups, in the order in which to try the groups if the own one fails.
     OtherGroups(Vec<Vec<SocketAddr>>),
     /// Replaces the member's token for a [`super::MoveRequest`].
     MoveToken(super::MoveToken),

@@ -89,12 +89,16 @@ fn create_network(views: &[Translation], other_count: u16) -> Network {
             .iter()
             .map(move |view| view(get_splitter_address(index)))
     }));
+    let config =
+        proofcast_viewer::ViewerConfig::new(network.stream, addresses.clone(), create_identity(0));
+    let mut viewer = proofcast_viewer::Viewer::new(network.now, config, [1; 32]);
+    // They come after the start of its search, because they would not redirect its join.
     for port in (0..other_count).map(|index| index % 2 + 1) {
         addresses.push((OTHER_GROUP_IPV4, port).into());
         addresses.extend((views.len() > 1).then_some(SocketAddr::from((OTHER_GROUP_IPV6, port))));
     }
-    let config = proofcast_viewer::ViewerConfig::new(network.stream, addresses, create_identity(0));
-    network.viewers[0].viewer = proofcast_viewer::Viewer::new(network.now, config, [1; 32]);
+    viewer.handle_link_resolved(network.now, addresses);
+    network.viewers[0].viewer = viewer;
     network
 }
 

@@ -9,18 +9,27 @@ pub struct Coverage {
     pub team_count: usize,
 }
 
-impl From<&crate::status::GroupStatus> for Coverage {
-    fn from(status: &crate::status::GroupStatus) -> Self {
+impl Coverage {
+    /// `is_last_choice` says that the group is in no region while others are. Until such a group has a viewer it
+    /// needs no monitor, each of which it would feed directly. It is usually the core.
+    pub fn new(
+        monitor_count: usize,
+        member_count: usize,
+        team_count: usize,
+        is_last_choice: bool,
+    ) -> Self {
+        let is_unused = is_last_choice && member_count <= monitor_count;
         Self {
-            monitor_count: status.monitor_count,
-            team_count: status.team_count,
+            monitor_count,
+            team_count: team_count * usize::from(!is_unused),
         }
     }
-}
 
-impl Coverage {
     fn get_monitors_per_team(self) -> f64 {
-        self.monitor_count as f64 / self.team_count.max(1) as f64
+        match self.team_count {
+            0 => f64::INFINITY,
+            count => self.monitor_count as f64 / count as f64,
+        }
     }
 }
 
@@ -65,6 +74,20 @@ mod tests {
             }
         }
         has_moved
+    }
+
+    #[test]
+    fn last_choice_gets_monitors_only_with_its_first_viewer() {
+        for (viewer_count, expected) in [(0, [0, 6]), (1, [3, 3])] {
+            for (core_count, edge_count) in [(6, 0), (0, 6)] {
+                let mut groups = [
+                    Coverage::new(core_count, core_count + viewer_count, 2, true),
+                    Coverage::new(edge_count, edge_count, 2, false),
+                ];
+                run_round(&mut groups);
+                assert_eq!(groups.map(|group| group.monitor_count), expected);
+            }
+        }
     }
 
     #[test]

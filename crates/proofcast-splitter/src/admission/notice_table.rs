@@ -4,7 +4,7 @@ use crate::record::SessionMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{AccountEvidence, MoveTokenKey, Notice};
+use proofcast_proto::wire::{AccountEvidence, MoveTokenKey, Notice, encode_message};
 use proofcast_proto::{SessionId, Time, millis};
 use rand::Rng;
 
@@ -34,6 +34,8 @@ pub struct SentNotices {
 struct SentToken {
     sent_at: Time,
     directory_version: AddressVersion,
+    /// Of the hosts and their addresses. Most changes of a large directory leave them the same.
+    host_digest: blake3::Hash,
     location: Location,
     state: MemberState,
 }
@@ -123,7 +125,7 @@ impl SentNotices {
         }
     }
 
-    /// Keeps the member's list of the other groups and its token current, once there is another group.
+    /// Keeps the member's list of its team's hosts and its token current, once there is another group.
     pub fn prepare_move(
         &mut self,
         record: &MemberRecord,
@@ -141,12 +143,23 @@ impl SentNotices {
         if directory_version == AddressVersion::default() {
             return;
         }
-        let list_groups =
-            || directory.list_fallback_groups(location.team_index, record.team_region);
-        match &self.token {
+        let list_hosts = || -> (Vec<_>, Vec<_>) {
+            (directory.list_fallback_groups(location.team_index, record.team_region))
+                .take(MAX_HOST_COUNT)
+                .map(|group| (group.id, group.addresses.clone()))
+                .unzip()
+        };
+        let host_digest = match &self.token {
             Some(sent)
                 if (sent.directory_version, sent.location) == (directory_version, location) =>
             {
+                sent.host_digest
+            }
+            _ => blake3::hash(&encode_message(&list_hosts())),
+        };
+        match &mut self.token {
+            Some(sent) if (sent.host_digest, sent.location) == (host_digest, location) => {
+                sent.directory_version = directory_version;
                 let interval = match sent.state == record.state {
                     true => TOKEN_LIFETIME / 3,
                     // The host reaches the member only there.
@@ -157,14 +170,12 @@ impl SentNotices {
                     return;
                 }
             }
-            _ => {
-                let addresses = list_groups().map(|group| group.addresses.clone());
-                outbox.send_notice(record.session, Notice::OtherGroups(addresses.collect()));
-            }
+            _ => outbox.send_notice(record.session, Notice::OtherGroups(list_hosts().1)),
         }
         self.token = Some(SentToken {
             sent_at: now,
             directory_version,
+            host_digest,
             location,
             state: record.state,
         });
@@ -173,7 +184,7 @@ impl SentNotices {
                 group: directory.own_group(),
                 index: location.team_index,
             },
-            hosts: Vec::from_iter(list_groups().take(MAX_HOST_COUNT).map(|group| group.id)),
+            hosts: list_hosts().0,
             team_size: context.team_size,
             slot: location.slot,
             issued_at_unix_s: context.unix_time_s,

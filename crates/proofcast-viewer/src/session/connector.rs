@@ -1,5 +1,7 @@
 //! Finds a splitter that admits the viewer. The old connection stays up until a new one is welcomed.
 
+mod first_contacts;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,11 +9,12 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use self::first_contacts::FirstContacts;
 use super::paths::{MAX_TAKEOVER_DELAY, SplitterPaths};
 use crate::api::ViewerEvent;
 use litemap::LiteMap;
 use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, ProbeVerdict, Refusal};
-use proofcast_proto::{Backoff, ConnectionId, Time, millis};
+use proofcast_proto::{Backoff, ConnectionId, PeerId, Time, millis};
 
 /// A host without power answers nothing, so the next address is tried in parallel after this long.
 /// A join gets the duration of its handshake on top.
@@ -63,6 +66,7 @@ const MAX_RESUME_DELAY: Duration = millis(30_000);
 
 pub(super) struct Connector {
     link_addresses: Vec<SocketAddr>,
+    contacts: FirstContacts,
     other_group_addresses: Vec<SocketAddr>,
     /// The link addresses at which a connection has failed to open.
     failed_addresses: LiteMap<SocketAddr, ()>,
@@ -99,6 +103,8 @@ struct Probe {
 struct Search {
     /// The attempt that awaits the reply to its probe.
     probe: Option<Probe>,
+    /// The addresses of that probe, until one replies. A redirect still counts after the probe's timeout.
+    probed_addresses: Vec<SocketAddr>,
     /// Tried first in each round.
     preferred_addresses: Vec<SocketAddr>,
     /// Of the groups that may host the viewer's team. They follow `preferred_addresses`.
@@ -135,6 +141,7 @@ impl Connector {
     pub fn new(now: Time, link_addresses: Vec<SocketAddr>) -> Self {
         let mut connector = Self {
             link_addresses,
+            contacts: FirstContacts::default(),
             other_group_addresses: Vec::new(),
             failed_addresses: LiteMap::new(),
             is_udp_blocked: [false; 2],
@@ -152,6 +159,15 @@ impl Connector {
 
     pub fn with_probes(self, may_probe: bool) -> Self {
         Self { may_probe, ..self }
+    }
+
+    /// Makes each round start at the link's addresses that `peer_id` selects.
+    pub fn with_identity(mut self, peer_id: PeerId) -> Self {
+        self.contacts = FirstContacts::new(peer_id);
+        if let Some(search) = self.search.take() {
+            self.start_search(search.start_at, Vec::new(), false);
+        }
+        self
     }
 
     pub fn poll_event(&mut self) -> Option<ViewerEvent> {
@@ -246,7 +262,10 @@ impl Connector {
             is_optional,
             ..Search::default()
         });
-        search.queue = search.create_round(&self.other_group_addresses, &self.link_addresses);
+        search.queue = search.create_round(
+            &self.other_group_addresses,
+            self.contacts.list_addresses(&self.link_addresses),
+        );
     }
 
     /// Tries `addresses` for the duration of a takeover, unless another search runs.
@@ -320,7 +339,10 @@ impl Connector {
             for address in &search.preferred_addresses {
                 search.failure_times.insert(*address, now);
             }
-            let mut round = search.create_round(&self.other_group_addresses, &self.link_addresses);
+            let mut round = search.create_round(
+                &self.other_group_addresses,
+                self.contacts.list_addresses(&self.link_addresses),
+            );
             round.retain(|address| !search.preferred_addresses.contains(address));
             search.extend_round(now, round);
         }
@@ -333,8 +355,10 @@ impl Connector {
     /// A wide search tries the addresses that are new without its retry delay.
     pub fn replace_link_addresses(&mut self, now: Time, addresses: Vec<SocketAddr>) {
         if let Some(search) = self.search.as_mut().filter(|search| search.is_wide) {
-            let known_addresses =
-                search.create_round(&self.other_group_addresses, &self.link_addresses);
+            let known_addresses = search.create_round(
+                &self.other_group_addresses,
+                self.contacts.list_addresses(&self.link_addresses),
+            );
             let new_addresses = addresses
                 .iter()
                 .filter(|address| !known_addresses.contains(address));
@@ -385,9 +409,11 @@ impl Connector {
         }
     }
 
-    /// Returns the address to probe, if the next attempt waits for that verdict.
-    pub fn handle_timeout(&mut self, now: Time, random: &mut StdRng) -> Option<SocketAddr> {
-        let search = self.search.as_mut()?;
+    /// Returns the addresses to probe. The next attempt waits for the first of their verdicts.
+    pub fn handle_timeout(&mut self, now: Time, random: &mut StdRng) -> Vec<SocketAddr> {
+        let Some(search) = &mut self.search else {
+            return Vec::new();
+        };
         if let Some(probe) = search.probe.take_if(|probe| now >= probe.connect_at) {
             self.events
                 .push_back(search.start_attempt(now, probe.address, &mut self.next_id));
@@ -416,8 +442,10 @@ impl Connector {
         };
         while now >= search.next_attempt_at && search.probe.is_none() {
             let Some(address) = search.queue.pop_front() else {
-                search.queue =
-                    search.create_round(&self.other_group_addresses, &self.link_addresses);
+                search.queue = search.create_round(
+                    &self.other_group_addresses,
+                    self.contacts.list_addresses(&self.link_addresses),
+                );
                 let round_at = now + search.retry_delay.mul_f64(random.random_range(0.5..1.0));
                 let retry_times = search.backoffs.values().map(Backoff::retry_at);
                 search.next_attempt_at = retry_times
@@ -425,7 +453,7 @@ impl Connector {
                     .fold(round_at, Time::min);
                 search.retry_delay = search.retry_delay.mul_f64(1.3).min(max_retry_delay);
                 search.redirect_count = 0;
-                return None;
+                return Vec::new();
             };
             let is_ready =
                 (search.backoffs.get(&address)).is_none_or(|backoff| backoff.is_ready(now));
@@ -439,7 +467,11 @@ impl Connector {
                     search.next_attempt_at = now + ATTEMPT_INTERVAL;
                 }
                 if self.may_probe && (!self.has_probed || search.has_met_overload) {
-                    self.has_probed = true;
+                    search.probed_addresses = vec![address];
+                    if !std::mem::replace(&mut self.has_probed, true) {
+                        (search.probed_addresses)
+                            .extend(self.contacts.list_parallel_probes(&self.link_addresses));
+                    }
                     let timeout = match search.has_met_overload {
                         true => MAX_RECOVERY_RETRY_DELAY,
                         false => PROBE_TIMEOUT,
@@ -448,13 +480,13 @@ impl Connector {
                         address,
                         connect_at: now + timeout,
                     });
-                    return Some(address);
+                    return search.probed_addresses.clone();
                 }
                 self.events
                     .push_back(search.start_attempt(now, address, &mut self.next_id));
             }
         }
-        None
+        Vec::new()
     }
 
     /// Takes the `verdict` of the splitter at `address`. Returns false unless an attempt was waiting for it.
@@ -465,12 +497,25 @@ impl Connector {
         verdict: &ProbeVerdict,
         random: &mut StdRng,
     ) -> bool {
-        let Some(search) = (self.search.as_mut())
-            .filter(|search| search.probe.is_some_and(|probe| probe.address == address))
+        let Some(search) =
+            (self.search.as_mut()).filter(|search| search.probed_addresses.contains(&address))
         else {
             return false;
         };
-        (search.probe, search.next_attempt_at) = (None, now);
+        search.probed_addresses.clear();
+        if search.probe.take().is_none() {
+            // The handshake that the timeout has started would only lead to the same redirect.
+            let ProbeVerdict::Redirect(addresses) = verdict else {
+                return false;
+            };
+            if (search.attempts.iter())
+                .any(|attempt| attempt.is_joining || addresses.contains(&attempt.address))
+            {
+                return false;
+            }
+            close_connections(search.attempts.drain(..), &mut self.events);
+        }
+        search.next_attempt_at = now;
         match verdict {
             ProbeVerdict::Connect => {
                 search.next_attempt_at = now + ATTEMPT_INTERVAL;
@@ -650,10 +695,10 @@ impl Search {
     fn create_round(
         &self,
         other_group_addresses: &[SocketAddr],
-        link_addresses: &[SocketAddr],
+        link_addresses: Vec<SocketAddr>,
     ) -> VecDeque<SocketAddr> {
         let fallback_addresses = (other_group_addresses.iter())
-            .chain(link_addresses)
+            .chain(&link_addresses)
             .chain(&self.own_addresses)
             .filter(|_| self.is_wide);
         let mut seen_addresses = LiteMap::new_vec();

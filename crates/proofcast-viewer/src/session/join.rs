@@ -131,7 +131,7 @@ impl SplitterSession {
 
     /// Opens the connections that are due, and closes the attempts that have timed out.
     pub fn advance_search(&mut self, now: Time, random: &mut StdRng) {
-        if let Some(address) = self.connector.handle_timeout(now, random) {
+        for address in self.connector.handle_timeout(now, random) {
             self.send_probe(address, true, random);
         }
     }

@@ -8,7 +8,7 @@ use proofcast_proto::wire::{
     AddressProof, GroupKey, JoinProbe, ProbeReply, ProbeRequest, ProbedPath,
 };
 
-/// The probes of one search that are remembered: those of the last two attempts.
+/// The probes of one search that are remembered: those of the last two attempts, or of the first.
 const MAX_PROBE_COUNT: usize = 4;
 
 pub(super) struct JoinProber {

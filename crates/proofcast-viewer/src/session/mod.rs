@@ -110,7 +110,9 @@ impl SplitterSession {
             ticket_renewal: TicketRenewal::default(),
             welcome_verifier: None,
             connection_keys: Vec::new(),
-            connector: Connector::new(now, config.splitters.clone()).with_probes(may_probe),
+            connector: Connector::new(now, config.splitters.clone())
+                .with_probes(may_probe)
+                .with_identity(config.identity.public_key()),
             join_prober: may_probe.then(|| Box::new(JoinProber::new(group_key))),
             max_peer_count: config
                 .max_peer_count

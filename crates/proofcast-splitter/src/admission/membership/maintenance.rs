@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Membership;
-use crate::admission::directory::Directory;
+use crate::admission::directory::{Directory, GroupRecord};
 use crate::admission::monitor_balance::{Coverage, plan_monitor_moves};
 use crate::admission::notice_table::MoveContext;
 use crate::admission::placement::get_group_key;
@@ -158,13 +158,25 @@ impl Membership {
     /// Redirects monitors to the groups that have fewer per team.
     pub fn balance_monitors(&mut self, now: Time, directory: &Directory, outbox: &mut Outbox) {
         self.spread_monitors(outbox);
-        let (addresses, others): (Vec<_>, Vec<_>) = (directory.list_redirect_targets(now))
-            .map(|record| (&record.addresses, Coverage::from(&record.status)))
-            .unzip();
-        let own = Coverage {
-            monitor_count: self.members.count_monitors(),
-            team_count: self.members.teams().len(),
-        };
+        let records = Vec::from_iter(directory.list_redirect_targets(now));
+        let has_regions = directory.own_region().is_some()
+            || records.iter().any(|record| record.region.is_some());
+        let others =
+            Vec::from_iter(records.iter().map(|GroupRecord { status, region, .. }| {
+                let is_last_choice = has_regions && region.is_none();
+                Coverage::new(
+                    status.monitor_count,
+                    status.viewer_count,
+                    status.team_count,
+                    is_last_choice,
+                )
+            }));
+        let own = Coverage::new(
+            self.members.count_monitors(),
+            self.members.member_count(),
+            self.members.teams().len(),
+            has_regions && directory.own_region().is_none(),
+        );
         let destinations = plan_monitor_moves(own, others);
         if destinations.is_empty() {
             return;
@@ -175,7 +187,7 @@ impl Membership {
             .map(|record| record.session)
             .choose_multiple(&mut self.random, destinations.len());
         for (session, index) in sessions.into_iter().zip(destinations) {
-            outbox.send_notice(session, Notice::Redirect(addresses[index].to_vec()));
+            outbox.send_notice(session, Notice::Redirect(records[index].addresses.clone()));
         }
     }
 

@@ -127,7 +127,7 @@ fn probe_precedes_the_first_connection_until_its_verdict_or_its_timeout() {
     ] {
         let mut connector = Connector::new(Time::ZERO, vec![probed]).with_probes(true);
         let random = &mut create_random(1);
-        assert_eq!(connector.handle_timeout(Time::ZERO, random), Some(probed));
+        assert_eq!(connector.handle_timeout(Time::ZERO, random), [probed]);
         let connect = (10..=500).step_by(10).find_map(|time_ms| {
             let now = Time::ZERO + millis(time_ms);
             assert!(!connector.handle_verdict(now, other, &ProbeVerdict::Connect, random));
@@ -141,5 +141,27 @@ fn probe_precedes_the_first_connection_until_its_verdict_or_its_timeout() {
             }
         });
         assert_eq!(connect, expected);
+    }
+}
+
+#[test]
+fn first_reply_to_parallel_probes_redirects_even_after_their_timeout() {
+    let link = Vec::from_iter((1..=8).map(|port| SocketAddr::from(([192, 0, 2, 1], port))));
+    let redirect = ProbeVerdict::Redirect(vec![link[7]]);
+    for (reply_ms, expected) in [(40, vec![link[7]]), (200, vec![link[0], link[7]])] {
+        let mut connector = Connector::new(Time::ZERO, link.clone()).with_probes(true);
+        let (random, now) = (&mut create_random(1), Time::ZERO + millis(reply_ms));
+        assert_eq!(connector.handle_timeout(Time::ZERO, random), link[..3]);
+        connector.handle_timeout(now, random);
+        assert!(connector.handle_verdict(now, link[2], &redirect, random));
+        assert!(!connector.handle_verdict(now, link[0], &ProbeVerdict::Connect, random));
+        connector.handle_timeout(now, random);
+        let events = std::iter::from_fn(|| connector.poll_event());
+        let addresses = events.filter_map(|event| match event {
+            ViewerEvent::Connect { address, .. } => Some(address),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(addresses), expected);
+        assert_eq!(connector.search.unwrap().attempts.len(), 1);
     }
 }
