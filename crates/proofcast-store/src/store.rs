@@ -27,6 +27,17 @@ pub trait Store: Send {
     /// proof that is missing. The call is idempotent. A failed call may have inserted some records.
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError>;
 
+    /// Appends the first of `records` that fit one request, if the log ends at `cursor`. Then it advances
+    /// `cursor` and returns their entries, and otherwise none. The log before `cursor` must lack every
+    /// record, and no two may be the same ban. A backend whose requests are cheap never appends.
+    fn try_append_bans(
+        &mut self,
+        _cursor: &mut BanCursor,
+        _records: &[BanRecord],
+    ) -> Result<Vec<LogEntry>, StoreError> {
+        Ok(Vec::new())
+    }
+
     /// Returns the length of the ban log.
     fn count_bans(&mut self) -> Result<u64, StoreError>;
 

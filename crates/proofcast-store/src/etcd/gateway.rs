@@ -17,8 +17,8 @@ const SELECTION_LIFETIME: Duration = Duration::from_secs(5);
 
 pub(super) struct Gateway {
     endpoints: Vec<Arc<Endpoint>>,
-    /// The endpoint to try first.
-    preferred_index: usize,
+    /// The endpoint to try first. At the start that is the nearest member, which answers first.
+    preferred_index: Option<usize>,
     /// A key that exists in every cluster that holds the stream's data.
     marker_key: String,
     /// Cleared by a failure, because a member that restarts may return in another cluster.
@@ -43,7 +43,7 @@ impl Gateway {
             endpoints: (authorities.iter())
                 .map(|authority| Endpoint::new(config, authority).map(Arc::new))
                 .collect::<Result<_, _>>()?,
-            preferred_index: 0,
+            preferred_index: None,
             marker_key,
             selection: None,
             logged_indices: BTreeSet::new(),
@@ -80,10 +80,10 @@ impl Gateway {
         body: &Value,
     ) -> Result<T, StoreError> {
         let mut indices = Vec::from_iter(selection.terms.keys().copied());
-        indices.sort_by_key(|index| *index < self.preferred_index);
+        indices.sort_by_key(|index| Some(*index) < self.preferred_index);
         let mut errors = Vec::new();
         for index in indices {
-            self.preferred_index = index;
+            self.preferred_index = Some(index);
             match self.endpoints[index].send_request(path, body, selection.terms.get(&index)) {
                 Err(error @ StoreError::Unavailable(_)) => errors.push(error),
                 result => {
@@ -105,12 +105,13 @@ impl Gateway {
         }
         drop(sender);
         let (mut topology, mut errors) = (Topology::new(self.endpoints.len()), Vec::new());
-        let mut terms = BTreeMap::new();
+        let (mut terms, mut nearest_index) = (BTreeMap::new(), None);
         while !topology.has_majority()
             && let Ok((index, answer)) = answers.recv()
         {
             match answer {
                 Ok((membership, term)) => {
+                    nearest_index.get_or_insert(index);
                     topology.add_endpoint(index, membership);
                     terms.insert(index, term);
                 }
@@ -120,6 +121,8 @@ impl Gateway {
         if errors.len() == self.endpoints.len() {
             return Err(combine_errors(errors));
         }
+        self.preferred_index =
+            (self.preferred_index).or(nearest_index.filter(|_| topology.has_majority()));
         let selected_indices = topology
             .take_best_cluster(|index| self.endpoints[index].has_key(&self.marker_key))
             .map_err(|error| combine_errors([vec![error], errors].concat()))?;

@@ -47,7 +47,7 @@ use crate::{
 /// The first batch, which at the largest proof size stays within etcd's default limit of 1.5 MiB.
 const BANS_PER_TRANSACTION: usize = 120;
 
-/// A batch takes three round trips, so with distant members only a large one keeps up with an attack.
+/// With distant members only a large batch keeps up with an attack.
 const MAX_BANS_PER_TRANSACTION: usize = 8 * BANS_PER_TRANSACTION;
 
 /// A ban's key and log entry take less than this.
@@ -65,6 +65,8 @@ pub(crate) struct EtcdStore {
     scope: Scope,
     /// Doubles with each batch that leaves a backlog, and falls back after an error, which may be a large batch's timeout.
     max_batch_length: usize,
+    /// The entries after the last full segment, as last read or written. Their checksum shows whether they are current.
+    partial_segment: Vec<LogEntry>,
 }
 
 impl EtcdStore {
@@ -79,6 +81,7 @@ impl EtcdStore {
             keyspace: Keyspace::new(gateway, prefix),
             scope,
             max_batch_length: BANS_PER_TRANSACTION,
+            partial_segment: Vec::new(),
         })
     }
 
@@ -120,18 +123,12 @@ impl EtcdStore {
         queue: &mut VecDeque<&BanRecord>,
         max_length: usize,
     ) -> Result<TransactionOutcome, StoreError> {
-        let mut size = 0;
-        let fitting = queue.iter().take(max_length).take_while(|record| {
-            size += record.proof.len() + BAN_OVERHEAD_SIZE;
-            size <= MAX_BATCH_SIZE
-        });
-        let length = fitting.count();
+        let length = count_fitting_records(queue.iter().copied().take(max_length));
         let records = Vec::from_iter(queue.drain(..length));
         let keys = records.iter().map(|record| format_ban_key(record));
         let keys = std::iter::once(LOG_END_KEY.to_owned()).chain(keys);
         let mut stored_bans = self.keyspace.read_ranges(keys.map(KeyRange::from_key))?;
-        let stored_log_end = stored_bans.remove(0);
-        let old_log_end = decode_first_value(&stored_log_end, decode_cursor)?;
+        let old_log_end = decode_first_value(&stored_bans.remove(0), decode_cursor)?;
 
         // A map, because etcd refuses a transaction that writes one key twice.
         let mut writes = BTreeMap::new();
@@ -157,26 +154,61 @@ impl EtcdStore {
         if writes.is_empty() || is_rest {
             return Ok(TransactionOutcome::Committed(()));
         }
+        let is_swapped = self.commit_entries((old_log_end, log_end), &new_entries, writes)?;
+        queue.drain(..missing_records.len() * usize::from(is_swapped));
+        Ok(TransactionOutcome::from_swap(is_swapped, ()))
+    }
+
+    /// Applies `writes` and appends `new_entries`, if the log ends at `old_log_end`. Returns whether it did.
+    fn commit_entries(
+        &mut self,
+        (old_log_end, log_end): (BanCursor, BanCursor),
+        new_entries: &[LogEntry],
+        mut writes: BTreeMap<String, Vec<u8>>,
+    ) -> Result<bool, StoreError> {
         if new_entries.iter().any(|entry| entry.key.is_pardon) {
             writes.insert(VERSION_KEY.to_owned(), encode_number(SCHEMA_VERSION));
         }
+        let mut entries = Vec::new();
         if !new_entries.is_empty() {
-            let Some(mut entries) = self.read_partial_segment(old_log_end)? else {
-                return Ok(TransactionOutcome::Conflict);
+            let Some(partial_segment) = self.read_partial_segment(old_log_end)? else {
+                return Ok(false);
             };
+            entries = partial_segment;
             entries.extend(new_entries);
             let keys =
                 (old_log_end.entry_count / SEGMENT_CAPACITY as u64..).map(format_segment_key);
             writes.extend(keys.zip(entries.chunks(SEGMENT_CAPACITY).map(encode_segment)));
             writes.insert(LOG_END_KEY.to_owned(), encode_cursor(log_end));
         }
-        let is_swapped = self.keyspace.compare_and_swap(
-            LOG_END_KEY,
-            stored_log_end.first(),
-            &Vec::from_iter(writes),
-        )?;
-        queue.drain(..missing_records.len() * usize::from(is_swapped));
-        Ok(TransactionOutcome::from_swap(is_swapped, ()))
+        let expected = (old_log_end.entry_count > 0).then(|| KeyValue {
+            key: LOG_END_KEY.to_owned(),
+            value: encode_cursor(old_log_end),
+        });
+        let writes = Vec::from_iter(writes);
+        let is_swapped = (self.keyspace).compare_and_swap(LOG_END_KEY, expected.as_ref(), &writes)?;
+        if is_swapped {
+            self.keep_partial_segment(&entries);
+        }
+        Ok(is_swapped)
+    }
+
+    /// `entries` start a segment.
+    fn keep_partial_segment(&mut self, entries: &[LogEntry]) {
+        if let Some(segment) = entries.chunks(SEGMENT_CAPACITY).next_back() {
+            self.partial_segment = segment.to_vec();
+        }
+    }
+
+    /// Runs `write` with the limit of a batch's length. It returns whether it has left a backlog.
+    fn adapt_batch_length(
+        &mut self,
+        write: impl FnOnce(&mut Self, usize) -> Result<bool, StoreError>,
+    ) -> Result<(), StoreError> {
+        let max_length = std::mem::replace(&mut self.max_batch_length, BANS_PER_TRANSACTION);
+        let factor = if write(self, max_length)? { 2 } else { 1 };
+        self.max_batch_length = (factor * max_length).min(MAX_BANS_PER_TRANSACTION);
+        Ok(())
     }
 
     /// Returns the entries after the last full segment, or `None` if they do not end at `log_end`.
@@ -188,11 +220,14 @@ impl EtcdStore {
         if entry_count == 0 {
             return Ok(Some(Vec::new()));
         }
+        let is_current = |entries: &Vec<LogEntry>| {
+            entries.last().map(|entry| entry.checksum) == Some(log_end.checksum)
+        };
+        if is_current(&self.partial_segment) {
+            return Ok(Some(self.partial_segment.clone()));
+        }
         let entries = self.read_log(log_end.entry_count - entry_count, SEGMENT_CAPACITY)?;
-        let is_current = entries
-            .last()
-            .is_some_and(|entry| entry.checksum == log_end.checksum);
-        Ok(is_current.then_some(entries))
+        Ok(Some(entries).filter(is_current))
     }
 }
 
@@ -211,12 +246,32 @@ impl Store for EtcdStore {
         records.iter().try_for_each(BanRecord::check_proof_size)?;
         let mut queue = VecDeque::from_iter(records);
         while !queue.is_empty() {
-            let max_length = std::mem::replace(&mut self.max_batch_length, BANS_PER_TRANSACTION);
-            retry_on_conflict(|| self.try_insert_batch(&mut queue, max_length))?;
-            let factor = if queue.is_empty() { 1 } else { 2 };
-            self.max_batch_length = (factor * max_length).min(MAX_BANS_PER_TRANSACTION);
+            self.adapt_batch_length(|store, max_length| {
+                retry_on_conflict(|| store.try_insert_batch(&mut queue, max_length))?;
+                Ok(!queue.is_empty())
+            })?;
         }
         Ok(())
+    }
+
+    fn try_append_bans(
+        &mut self,
+        cursor: &mut BanCursor,
+        records: &[BanRecord],
+    ) -> Result<Vec<LogEntry>, StoreError> {
+        records.iter().try_for_each(BanRecord::check_proof_size)?;
+        let mut appended_entries = Vec::new();
+        self.adapt_batch_length(|store, max_length| {
+            let batch = &records[..count_fitting_records(records.iter().take(max_length))];
+            let mut log_end = *cursor;
+            let entries = Vec::from_iter(batch.iter().map(|record| log_end.append_record(record)));
+            let writes = (batch.iter()).map(|record| (format_ban_key(record), record.proof.clone()));
+            if store.commit_entries((*cursor, log_end), &entries, writes.collect())? {
+                (*cursor, appended_entries) = (log_end, entries);
+            }
+            Ok(batch.len() < records.len())
+        })?;
+        Ok(appended_entries)
     }
 
     fn count_bans(&mut self) -> Result<u64, StoreError> {
@@ -242,6 +297,7 @@ impl Store for EtcdStore {
             }
             entries.extend(segment.decode_value(decode_segment)?);
         }
+        self.keep_partial_segment(&entries);
         Ok(entries
             .into_iter()
             .skip((start_index % capacity) as usize)
@@ -351,6 +407,16 @@ impl Store for EtcdStore {
             previous_key = format!("{stream_id}0");
         }
     }
+}
+
+/// Returns how many of the first `records` fit one transaction.
+fn count_fitting_records<'a>(records: impl Iterator<Item = &'a BanRecord>) -> usize {
+    let mut size = 0;
+    let fitting = records.take_while(|record| {
+        size += record.proof.len() + BAN_OVERHEAD_SIZE;
+        size <= MAX_BATCH_SIZE
+    });
+    fitting.count()
 }
 
 fn read_groups(keyspace: &mut Keyspace, parent: &str) -> Result<Vec<GroupRecord>, StoreError> {

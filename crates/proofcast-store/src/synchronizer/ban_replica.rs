@@ -28,13 +28,13 @@ const PROOF_CHECK_PERIOD: u64 = 4;
 pub(super) struct BanReplica {
     /// In the order in which this process learned them. The indices below refer to this order.
     bans: BanTable,
-    /// Compared with the log when `cursor` reaches its end.
-    unmerged_records: Vec<BanRecord>,
+    /// Compared with the log when `cursor` reaches its end. Each has the `input_count` before it.
+    unmerged_records: Vec<(u64, BanRecord)>,
     /// The count of records that were added or merged, and how many of them were reported committed.
     input_count: u64,
     committed_count: u64,
-    /// Added by this process and not yet written.
-    new_indices: BTreeSet<usize>,
+    /// Added by this process and not yet written, each with the `input_count` before it.
+    new_indices: BTreeMap<usize, u64>,
     /// Expected in the log, and checked when `cursor` reaches its end. This catches a restore
     /// between a write and the next read, which leaves the cursor valid.
     unverified_indices: Vec<usize>,
@@ -56,7 +56,22 @@ pub(super) struct BanReplica {
     stored_proofs: ProofCache,
     cursor: BanCursor,
     is_at_log_end: bool,
+    /// Whether the store's last answer came with the end of its log, which shows that its requests are expensive.
+    has_expensive_requests: bool,
+    other_writers: OtherWriters,
     run_count: u64,
+}
+
+/// What the last read of the log has shown. All core nodes write the same bans, and only one append wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum OtherWriters {
+    /// No new entry.
+    #[default]
+    Idle,
+    /// The oldest new ban of this process, so the next ones will probably follow without it.
+    Covering,
+    /// Only other entries.
+    Competing,
 }
 
 impl BanReplica {
@@ -120,42 +135,105 @@ impl BanReplica {
     }
 
     pub fn add_ban(&mut self, record: BanRecord) {
+        self.queue_write(self.input_count, record);
         self.input_count += 1;
-        self.queue_write(record);
     }
 
     pub fn merge_ban(&mut self, record: BanRecord) {
+        self.unmerged_records.push((self.input_count, record));
         self.input_count += 1;
-        self.unmerged_records.push(record);
     }
 
-    /// Returns the count of added and merged records, once each time that all have become durable.
+    /// Returns how many of the first added and merged records are durable, if that count has grown.
     pub fn poll_committed_count(&mut self) -> Option<u64> {
-        let is_committed = self.new_indices.is_empty() && self.unmerged_records.is_empty();
-        (is_committed && self.committed_count < self.input_count).then(|| {
-            self.committed_count = self.input_count;
-            self.committed_count
-        })
+        let unmerged_count = self.unmerged_records.first().map(|(count, _)| *count);
+        let counts = self.new_indices.values().copied().chain(unmerged_count);
+        let count = counts.min().unwrap_or(self.input_count);
+        (std::mem::replace(&mut self.committed_count, count) < count).then_some(count)
     }
 
-    pub fn write_new_bans(
+    /// The first step of a run.
+    pub fn write_before_read(
         &mut self,
         store: &mut dyn Store,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
-        let (indices, records) = self.build_batch(&self.new_indices, &self.new_proofs);
+        match (self.can_append(), self.other_writers) {
+            (false, _) => self.insert_new_bans(store, output),
+            (true, OtherWriters::Idle) => self.append_new_bans(store, output),
+            (true, _) => Ok(()),
+        }
+    }
+
+    /// Follows [`Self::read_log`], and writes what [`Self::write_before_read`] has left.
+    pub fn write_after_read(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        let Some(&oldest_index) = (self.new_indices.keys().next()).filter(|_| self.can_append())
+        else {
+            return Ok(());
+        };
+        let lacks_only_proof = self.bans.get_state_mut(oldest_index).is_in_log;
+        match self.other_writers {
+            OtherWriters::Covering => Ok(()),
+            OtherWriters::Idle if !lacks_only_proof => self.append_new_bans(store, output),
+            // It retries after a conflict.
+            _ => self.insert_new_bans(store, output),
+        }
+    }
+
+    fn can_append(&self) -> bool {
+        self.has_expensive_requests && self.is_at_log_end
+    }
+
+    /// Takes one request for each batch, and stops at the first conflict.
+    fn append_new_bans(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        let mut indices = Vec::from_iter(self.new_indices.keys().copied());
+        indices.retain(|index| !self.bans.get_state_mut(*index).is_in_log);
+        let (indices, records) = self.build_batch(indices.iter(), &self.new_proofs);
+        let mut appended_count = 0;
+        while appended_count < records.len() {
+            let entries = store.try_append_bans(&mut self.cursor, &records[appended_count..])?;
+            if entries.is_empty() {
+                break;
+            }
+            for (entry, index) in entries.iter().zip(&indices[appended_count..]) {
+                self.settle_new_ban(*index);
+                self.handle_entry(entry, output);
+            }
+            appended_count += entries.len();
+        }
+        Ok(())
+    }
+
+    fn settle_new_ban(&mut self, index: usize) {
+        self.new_indices.remove(&index);
+        let proof = self.new_proofs.remove_proof(index);
+        self.keep_durable_ban(index, proof);
+    }
+
+    fn insert_new_bans(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        let (indices, records) = self.build_batch(self.new_indices.keys(), &self.new_proofs);
         if records.is_empty() {
             return Ok(());
         }
         store.insert_bans(&records)?;
         for (index, record) in indices.into_iter().zip(records) {
-            self.new_indices.remove(&index);
-            self.new_proofs.remove_proof(index);
             let state = self.bans.get_state_mut(index);
             if state.is_in_log && !state.has_logged_proof && !record.proof.is_empty() {
                 self.late_proof_indices.push_back(index);
             }
-            self.keep_durable_ban(index, record.proof);
+            self.settle_new_ban(index);
             self.unverified_indices.push(index);
             self.report_durable_ban(index, output);
         }
@@ -168,7 +246,7 @@ impl BanReplica {
         store: &mut dyn Store,
         read_archive: ProofReader,
     ) -> Result<(), StoreError> {
-        let (indices, mut records) = self.build_batch(&self.lost_indices, &self.stored_proofs);
+        let (indices, mut records) = self.build_batch(self.lost_indices.iter(), &self.stored_proofs);
         if records.is_empty() {
             return Ok(());
         }
@@ -188,10 +266,21 @@ impl BanReplica {
         log_end: Option<BanCursor>,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
-        if log_end == Some(self.cursor) {
-            self.handle_log_end(output);
-            return Ok(());
+        let (old_cursor, oldest_index) = (self.cursor, self.new_indices.keys().next().copied());
+        self.has_expensive_requests = log_end.is_some();
+        match log_end == Some(self.cursor) {
+            true => self.handle_log_end(output),
+            false => self.read_pages(store, output)?,
         }
+        self.other_writers = match oldest_index {
+            _ if self.cursor == old_cursor => OtherWriters::Idle,
+            Some(index) if self.new_indices.contains_key(&index) => OtherWriters::Competing,
+            _ => OtherWriters::Covering,
+        };
+        Ok(())
+    }
+
+    fn read_pages(&mut self, store: &mut dyn Store, output: &mut SyncOutput) -> Result<(), StoreError> {
         self.is_at_log_end = false;
         for _ in 0..MAX_PAGES_PER_RUN {
             let entries = match store.read_bans(&mut self.cursor, BAN_PAGE_SIZE) {
@@ -212,17 +301,16 @@ impl BanReplica {
         Ok(())
     }
 
-    /// Fetches the proofs of new bans on each run. If `has_expensive_requests`, the checks that never end
+    /// Fetches the proofs of new bans on each run. If requests are expensive, the checks that never end
     /// take only one run in [`PROOF_CHECK_PERIOD`].
     pub fn check_proofs(
         &mut self,
         store: &mut dyn Store,
-        has_expensive_requests: bool,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
         self.run_count += 1;
         let is_check_due =
-            !has_expensive_requests || self.run_count.is_multiple_of(PROOF_CHECK_PERIOD);
+            !self.has_expensive_requests || self.run_count.is_multiple_of(PROOF_CHECK_PERIOD);
         let mut result = Ok(());
         if is_check_due || self.is_filling_archive || !self.unfetched_indices.is_empty() {
             result = self.fetch_proofs(store, output);
@@ -382,9 +470,9 @@ impl BanReplica {
     }
 
     /// Returns the first indices of `queue` and their bans.
-    fn build_batch(
+    fn build_batch<'a>(
         &self,
-        queue: &BTreeSet<usize>,
+        queue: impl Iterator<Item = &'a usize>,
         proofs: &ProofCache,
     ) -> (Vec<usize>, Vec<BanRecord>) {
         let build_record = |index: &usize| {
@@ -392,15 +480,15 @@ impl BanReplica {
             (*index, self.bans.get_key(*index).with_proof(proof))
         };
         queue
-            .iter()
             .take(MAX_WRITES_PER_RUN)
             .map(build_record)
             .unzip()
     }
 
-    fn queue_write(&mut self, record: BanRecord) {
+    fn queue_write(&mut self, input_count: u64, record: BanRecord) {
         let index = self.bans.insert_key(record.key());
-        self.new_indices.insert(index);
+        let first_count = self.new_indices.entry(index).or_insert(input_count);
+        *first_count = input_count.min(*first_count);
         self.new_proofs.insert_proof(index, record.proof);
     }
 
@@ -446,8 +534,14 @@ impl BanReplica {
                 output.is_restore_detected = true;
             }
         }
+        for index in Vec::from_iter(self.new_indices.keys().copied()) {
+            let state = self.bans.get_state_mut(index);
+            if state.is_in_log && (state.has_logged_proof || !self.new_proofs.has_proof(index)) {
+                self.settle_new_ban(index);
+            }
+        }
         let account_keys = self.find_account_keys();
-        for mut record in std::mem::take(&mut self.unmerged_records) {
+        for (input_count, mut record) in std::mem::take(&mut self.unmerged_records) {
             if let Some(key) = account_keys
                 .get(&record.peer_id)
                 .filter(|_| record.account.is_none())
@@ -459,7 +553,7 @@ impl BanReplica {
             if state.is_in_log && (state.has_logged_proof || record.proof.is_empty()) {
                 self.keep_durable_ban(index, record.proof);
             } else {
-                self.queue_write(record);
+                self.queue_write(input_count, record);
             }
         }
     }
@@ -468,7 +562,7 @@ impl BanReplica {
     /// record is only a copy of the proof, and needs no log entry.
     fn find_account_keys(&self) -> BTreeMap<Id, BanKey> {
         let peer_ids = BTreeSet::from_iter(
-            (self.unmerged_records.iter())
+            (self.unmerged_records.iter().map(|(_, record)| record))
                 .filter(|record| record.account.is_none() && !record.is_pardon)
                 .filter(|record| self.bans.find_index(record.key()).is_none())
                 .map(|record| record.peer_id),

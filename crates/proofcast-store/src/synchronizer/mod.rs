@@ -62,8 +62,8 @@ pub struct SyncOutput {
     pub durable_bans: Vec<BanKey>,
     /// The state records that the store has gained since the last run.
     pub state_records: Vec<Record>,
-    /// Set when all bans passed to [`Synchronizer::add_ban`] and [`Synchronizer::merge_record`] have
-    /// become durable with their proofs: the count of those calls so far.
+    /// How many of the first bans passed to [`Synchronizer::add_ban`] and [`Synchronizer::merge_record`]
+    /// are durable with their proofs, if that count has grown.
     pub committed_ban_count: Option<u64>,
     /// Durable bans and proofs that the host's archive lacks. With those of earlier runs, they include
     /// every ban that `committed_ban_count` covers.
@@ -187,7 +187,7 @@ impl Synchronizer {
     ) -> SyncOutput {
         let mut output = SyncOutput::default();
         let write_results = [
-            self.bans.write_new_bans(store, &mut output),
+            self.bans.write_before_read(store, &mut output),
             self.reserve_epoch(store, &mut output),
         ];
         let mut state = store.read_state();
@@ -196,12 +196,13 @@ impl Synchronizer {
         let results = [
             self.state.synchronize_records(store, state, &mut output),
             self.bans.read_log(store, log_end, &mut output),
+            self.bans.write_after_read(store, &mut output),
             self.bans.write_lost_bans(store, read_archive),
             self.write_exit_record(store, &mut output),
             self.write_groups(store),
             (groups.map_or_else(|| store.list_groups(), Ok)).map(|groups| output.groups = groups),
             self.bans
-                .check_proofs(store, log_end.is_some(), &mut output),
+                .check_proofs(store, &mut output),
         ];
         output.error = self
             .input_error

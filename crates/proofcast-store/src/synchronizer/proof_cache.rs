@@ -46,10 +46,10 @@ impl ProofCache {
         }
     }
 
-    pub fn remove_proof(&mut self, ban_index: usize) {
-        self.byte_count -= self
-            .proofs
-            .remove(&ban_index)
-            .map_or(0, |proof| proof.len());
+    /// Returns the proof, which is empty if the cache had none.
+    pub fn remove_proof(&mut self, ban_index: usize) -> Vec<u8> {
+        let proof = self.proofs.remove(&ban_index).unwrap_or_default();
+        self.byte_count -= proof.len();
+        proof
     }
 }

@@ -19,6 +19,8 @@ use crate::{STREAM_ID, assert_stored, build_ban, build_bans, build_pardon};
 struct Host {
     synchronizer: Synchronizer,
     spooled_bans: Vec<BanRecord>,
+    /// The bans that `synchronizer` has reported committed.
+    released_count: u64,
     archive: MemoryStore,
 }
 
@@ -251,7 +253,7 @@ impl Host {
             key,
             has_proof: self.archive.get_proof(&key.peer_id).unwrap().is_some(),
         }));
-        self.synchronizer = Synchronizer::with_proof_cache_size(0);
+        (self.synchronizer, self.released_count) = (Synchronizer::with_proof_cache_size(0), 0);
         self.synchronizer.merge_archived_bans(&bans);
         for ban in &self.spooled_bans {
             self.synchronizer.merge_record(ban.clone().into());
@@ -266,8 +268,9 @@ impl Host {
                     false => Err(StoreError::Unavailable("locked".to_owned())),
                 });
         self.archive.insert_bans(&output.unarchived_bans).unwrap();
-        if output.committed_ban_count.is_some() {
-            self.spooled_bans.clear();
+        if let Some(count) = output.committed_ban_count {
+            let released_count = std::mem::replace(&mut self.released_count, count);
+            self.spooled_bans.drain(..(count - released_count) as usize);
         }
     }
 }

@@ -5,6 +5,8 @@ use std::{fs, thread};
 
 use data_encoding::HEXLOWER;
 use proofcast_store::{Scope, Store, StoreConfig, StoreError, Synchronizer, open_store};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::contract::{check_contract, check_restore, check_version_1_content};
@@ -187,6 +189,51 @@ fn forward_request(mut stream: &TcpStream, member_address: SocketAddr) -> io::Re
         stream,
         "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}"
     )
+}
+
+#[test]
+fn writers_of_shared_and_own_bans_store_each_once_and_repair_a_restore() {
+    let cluster = EtcdCluster::start(1, "");
+    let mut writers = [(); 3].map(|()| (Synchronizer::new(), cluster.open_stream(STREAM_ID), 0));
+    let mut random = StdRng::seed_from_u64(1);
+    let (mut records, mut input_counts) = (Vec::new(), [0; 3]);
+    let run_writer = |(synchronizer, store, committed_count): &mut (Synchronizer, Box<dyn Store>, u64)| {
+        let output = synchronizer.run_once(store.as_mut());
+        *committed_count = output.committed_ban_count.unwrap_or(*committed_count);
+        output.has_more_work || output.error.is_some()
+    };
+    for round in 0..40 {
+        if round == 10 {
+            cluster.run_etcdctl("snapshot save snapshot.db");
+        }
+        // A batch crosses segments, and its proofs may reach only one writer.
+        let first_number = records.len() as u32;
+        let batch = build_bans(first_number..first_number + random.random_range(1..200));
+        let origin = random.random_range(0..3);
+        for (index, (synchronizer, ..)) in writers.iter_mut().enumerate() {
+            let has_proofs = index == origin || random.random_bool(0.7);
+            if has_proofs || random.random() {
+                for record in &batch {
+                    let proof = record.proof.clone();
+                    synchronizer.add_ban(record.key().with_proof(if has_proofs { proof } else { vec![] }));
+                }
+                input_counts[index] += batch.len() as u64;
+            }
+        }
+        records.extend(batch);
+        run_writer(&mut writers[random.random_range(0..3)]);
+    }
+    for is_restored in [false, true] {
+        if is_restored {
+            cluster.restore_snapshot("snapshot.db");
+        }
+        wait_until_ok(|| match writers.each_mut().map(run_writer) {
+            [false, false, false] => Ok(()),
+            has_more_work => Err(has_more_work),
+        });
+        assert_stored(writers[0].1.as_mut(), &records);
+        assert_eq!(writers.each_ref().map(|writer| writer.2), input_counts);
+    }
 }
 
 #[test]

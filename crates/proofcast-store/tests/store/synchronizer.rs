@@ -184,7 +184,8 @@ fn merged_bans_complete_the_store_and_are_reported_committed_only_then() {
     synchronizer.add_ban(records[3].clone());
     for (fault, expected_count) in [
         (Some(Fault::Down), None),
-        (Some(Fault::Full), None),
+        // The store already has the first.
+        (Some(Fault::Full), Some(1)),
         (None, Some(5)),
         (None, None),
     ] {
