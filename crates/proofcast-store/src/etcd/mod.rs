@@ -186,7 +186,8 @@ impl EtcdStore {
             value: encode_cursor(old_log_end),
         });
         let writes = Vec::from_iter(writes);
-        let is_swapped = (self.keyspace).compare_and_swap(LOG_END_KEY, expected.as_ref(), &writes)?;
+        let is_swapped =
+            (self.keyspace).compare_and_swap(LOG_END_KEY, expected.as_ref(), &writes)?;
         if is_swapped {
             self.keep_partial_segment(&entries);
         }
@@ -265,7 +266,8 @@ impl Store for EtcdStore {
             let batch = &records[..count_fitting_records(records.iter().take(max_length))];
             let mut log_end = *cursor;
             let entries = Vec::from_iter(batch.iter().map(|record| log_end.append_record(record)));
-            let writes = (batch.iter()).map(|record| (format_ban_key(record), record.proof.clone()));
+            let writes =
+                (batch.iter()).map(|record| (format_ban_key(record), record.proof.clone()));
             if store.commit_entries((*cursor, log_end), &entries, writes.collect())? {
                 (*cursor, appended_entries) = (log_end, entries);
             }

@@ -246,7 +246,8 @@ impl BanReplica {
         store: &mut dyn Store,
         read_archive: ProofReader,
     ) -> Result<(), StoreError> {
-        let (indices, mut records) = self.build_batch(self.lost_indices.iter(), &self.stored_proofs);
+        let (indices, mut records) =
+            self.build_batch(self.lost_indices.iter(), &self.stored_proofs);
         if records.is_empty() {
             return Ok(());
         }
@@ -280,7 +281,11 @@ impl BanReplica {
         Ok(())
     }
 
-    fn read_pages(&mut self, store: &mut dyn Store, output: &mut SyncOutput) -> Result<(), StoreError> {
+    fn read_pages(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
         self.is_at_log_end = false;
         for _ in 0..MAX_PAGES_PER_RUN {
             let entries = match store.read_bans(&mut self.cursor, BAN_PAGE_SIZE) {
@@ -479,10 +484,7 @@ impl BanReplica {
             let proof = proofs.get_proof(*index).cloned().unwrap_or_default();
             (*index, self.bans.get_key(*index).with_proof(proof))
         };
-        queue
-            .take(MAX_WRITES_PER_RUN)
-            .map(build_record)
-            .unzip()
+        queue.take(MAX_WRITES_PER_RUN).map(build_record).unzip()
     }
 
     fn queue_write(&mut self, input_count: u64, record: BanRecord) {

@@ -201,8 +201,7 @@ impl Synchronizer {
             self.write_exit_record(store, &mut output),
             self.write_groups(store),
             (groups.map_or_else(|| store.list_groups(), Ok)).map(|groups| output.groups = groups),
-            self.bans
-                .check_proofs(store, &mut output),
+            self.bans.check_proofs(store, &mut output),
         ];
         output.error = self
             .input_error

@@ -197,11 +197,12 @@ fn writers_of_shared_and_own_bans_store_each_once_and_repair_a_restore() {
     let mut writers = [(); 3].map(|()| (Synchronizer::new(), cluster.open_stream(STREAM_ID), 0));
     let mut random = StdRng::seed_from_u64(1);
     let (mut records, mut input_counts) = (Vec::new(), [0; 3]);
-    let run_writer = |(synchronizer, store, committed_count): &mut (Synchronizer, Box<dyn Store>, u64)| {
-        let output = synchronizer.run_once(store.as_mut());
-        *committed_count = output.committed_ban_count.unwrap_or(*committed_count);
-        output.has_more_work || output.error.is_some()
-    };
+    let run_writer =
+        |(synchronizer, store, committed_count): &mut (Synchronizer, Box<dyn Store>, u64)| {
+            let output = synchronizer.run_once(store.as_mut());
+            *committed_count = output.committed_ban_count.unwrap_or(*committed_count);
+            output.has_more_work || output.error.is_some()
+        };
     for round in 0..40 {
         if round == 10 {
             cluster.run_etcdctl("snapshot save snapshot.db");
@@ -215,7 +216,11 @@ fn writers_of_shared_and_own_bans_store_each_once_and_repair_a_restore() {
             if has_proofs || random.random() {
                 for record in &batch {
                     let proof = record.proof.clone();
-                    synchronizer.add_ban(record.key().with_proof(if has_proofs { proof } else { vec![] }));
+                    synchronizer.add_ban(record.key().with_proof(if has_proofs {
+                        proof
+                    } else {
+                        vec![]
+                    }));
                 }
                 input_counts[index] += batch.len() as u64;
             }

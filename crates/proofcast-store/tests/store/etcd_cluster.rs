@@ -132,6 +132,19 @@ impl EtcdCluster {
         let id = process.as_ref().unwrap().0.id();
         self.run_command(&format!("kill -{signal_name} {id}"))
             .unwrap();
+        // Each thread stops only when it is next scheduled, and may answer a request until then.
+        wait_until_ok(|| {
+            let tasks = std::fs::read_dir(format!("/proc/{id}/task"))
+                .unwrap()
+                .flatten();
+            let is_running = tasks
+                .filter_map(|task| std::fs::read_to_string(task.path().join("stat")).ok())
+                .any(|stat| !stat.contains(") T "));
+            match signal_name == "STOP" && is_running {
+                true => Err("the member has not stopped"),
+                false => Ok(()),
+            }
+        });
     }
 
     /// Starts each member that is not running, and waits until all of them answer.
