@@ -362,7 +362,8 @@ impl Connector {
             let new_addresses = addresses
                 .iter()
                 .filter(|address| !known_addresses.contains(address));
-            search.extend_round(now + ATTEMPT_INTERVAL, new_addresses.copied().collect());
+            let delay = ATTEMPT_INTERVAL * u32::from(!known_addresses.is_empty());
+            search.extend_round(now + delay, new_addresses.copied().collect());
         }
         (self.failed_addresses).retain(|address, ()| addresses.contains(address));
         self.link_addresses = addresses;
