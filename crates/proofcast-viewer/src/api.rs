@@ -45,7 +45,7 @@ pub trait ViewerProtocol: Send {
     fn poll_timeout(&self) -> Option<Time>;
 
     /// Returns a time until which a driver may ignore `poll_timeout`, if each datagram wakes it.
-    fn poll_idle_timeout(&self) -> Option<Time> {
+    fn poll_idle_timeout(&mut self) -> Option<Time> {
         None
     }
 

@@ -149,6 +149,14 @@ pub(crate) struct PathStatus {
     pub moved_at: Option<Time>,
     /// Whether the viewer's own process has recently paused again and again.
     pub lacks_cpu: bool,
+    pub last_pause: Option<Pause>,
+}
+
+/// A time in which the viewer's process did not run, although a tick was due.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Pause {
+    pub ended_at: Time,
+    pub duration: Duration,
 }
 
 /// How soon after the previous ping a requested ping may be sent.

@@ -727,7 +727,7 @@ impl ViewerProtocol for Viewer {
         Some(self.session.paths()?.session_id())
     }
 
-    fn poll_idle_timeout(&self) -> Option<Time> {
+    fn poll_idle_timeout(&mut self) -> Option<Time> {
         let send_at = self.egress.poll_timeout(self.media.relay().has_media());
         let mode = self.session.paths()?.get_status().mode;
         let is_pushed =
@@ -742,7 +742,8 @@ impl ViewerProtocol for Viewer {
             self.peers.get_hello_deadline(),
             self.egress.uplink().get_calibration_deadline(),
         ];
-        deadlines.into_iter().flatten().min()
+        (deadlines.into_iter().flatten().min())
+            .inspect(|deadline| self.session.record_idle_deadline(*deadline))
     }
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {

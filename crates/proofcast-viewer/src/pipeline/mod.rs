@@ -167,10 +167,11 @@ impl MediaPipeline {
         view: StreamView,
         mode: Option<DeliveryMode>,
     ) -> Option<OutgoingSignal> {
-        // The receipts would blame the relays for the bursts that the viewer has declined.
+        // The receipts would blame the relays for the bursts that the viewer has declined, or has not read yet.
         let oldest_sealed_at = view.now - view.delivery.get_receipt_window();
         create_receipts(view, &self.blocks, mode)
             .filter(|_| !self.requests.relies_on_cache(oldest_sealed_at))
+            .filter(|_| !self.requests.has_push_lag())
     }
 
     /// Discards what is known about the previous teammate in `slot`.
@@ -641,7 +642,7 @@ impl MediaPipeline {
         }
         if let Some(block) = self.blocks.get_block(id).filter(|_| is_first_burst) {
             self.requests
-                .record_burst_delay(received_at - block.sealed_at());
+                .record_burst_delay(view.now, received_at - block.sealed_at());
         }
         self.counters.repaired_chunk_count +=
             u64::from(was_requested && is_new && statement.kind == ContentKind::Chunk);

@@ -107,9 +107,6 @@ impl RequestView<'_> {
             .estimate_block_interval()
             .min(delivery.block_interval());
         let mut demands = Vec::new();
-        if self.is_input_delayed() {
-            return demands;
-        }
         for (id, block) in self.blocks.iterate_from(self.playout.current_block()) {
             if block.is_complete() {
                 continue;
@@ -149,20 +146,6 @@ impl RequestView<'_> {
         demands.retain(|demand| demand.deadline - now > self.get_round_trip() + queue_delay);
         demands.sort_by_key(|demand| demand.is_backlog);
         demands
-    }
-
-    /// Returns whether the pushes wait in the socket of a viewer that lacks CPU. A request would fetch them twice.
-    fn is_input_delayed(&self) -> bool {
-        let deadline = self.stream.delivery.play_deadline();
-        let is_delayed = |block: &Block| {
-            (deadline * 3 / 10..deadline * 2).contains(&(self.stream.now - block.sealed_at()))
-        };
-        self.lacks_cpu()
-            && !self.is_tunneled()
-            && (self.is_subscribed || self.stream.peers.gets_bursts())
-            && (self.blocks.get_newest_manifest())
-                .and_then(|manifest| self.blocks.get_block(manifest.header().block))
-                .is_some_and(is_delayed)
     }
 
     /// Returns how many blocks must follow `id`, the expected block of an earlier epoch, for their media to

@@ -10,6 +10,7 @@ mod connection_policy;
 mod demand;
 mod downlink;
 mod policy;
+mod push_lag;
 mod request_budget;
 mod request_table;
 mod selection;
@@ -249,13 +250,18 @@ impl RequestScheduler {
     }
 
     /// Records the first burst of a content, which arrived `delay` after its block's seal.
-    pub fn record_burst_delay(&mut self, delay: Duration) {
-        self.policies.burst_delay_mut().record_arrival(delay);
+    pub fn record_burst_delay(&mut self, now: Time, delay: Duration) {
+        self.policies.record_burst(now, delay);
     }
 
     /// Returns how long after a block's seal its bursts and pushes have usually arrived.
     pub fn get_burst_delay(&self) -> Duration {
-        self.policies.burst_delay().delay()
+        self.policies.get_burst_delay()
+    }
+
+    /// Returns whether a pause of the viewer still delays its bursts and pushes.
+    pub fn has_push_lag(&self) -> bool {
+        !self.policies.get_push_lag().is_zero()
     }
 
     /// Records genuine `content`, and returns whether it was requested. `sender` is `None` for a burst.
@@ -400,24 +406,20 @@ impl RequestScheduler {
         }
 
         let stream_rate = view.blocks.estimate_content_rate();
+        self.policies.update_delays(view);
         self.expire_requests(view, stream_rate);
         (self.splitter_budget).update_credit(now, view.path.unwrap_or_default());
         // Before the first manifest, the estimate is a default.
         if view.blocks.content_count() > 0 {
             self.connection_policy.record_stream_rate(stream_rate);
         }
-        self.is_overloaded = view.is_overloaded();
+        self.is_overloaded = view.is_overloaded() || self.has_push_lag();
         if self.is_overloaded {
             self.sources.excuse_relapses();
         }
         (self.sources).retain_sources(
             |source| !matches!(source, Source::Connection(id) if !view.connections.contains(&id)),
         );
-        if let Some(path) = view.path.filter(|path| path.mode.is_some()) {
-            self.policies
-                .burst_delay_mut()
-                .limit_delay(path.max_burst_delay);
-        }
 
         let has_neighbors = !view.is_tunneled() && self.has_reliable_neighbor(view.stream.peers);
         self.downlink.update_rates(now, stream_rate);
@@ -737,7 +739,8 @@ impl RequestScheduler {
 
     fn expire_requests(&mut self, view: &RequestView, stream_rate: f64) {
         let StreamView { now, delivery, .. } = view.stream;
-        let queue_delay = self.downlink.get_queue_delay(now);
+        // A reply waits as long as the median push.
+        let queue_delay = self.downlink.get_queue_delay(now) + self.policies.get_push_lag() / 2;
         let cache = self.sources.get_record(Source::Cache);
         for (id, block) in self.requests.iter_mut() {
             block.retain_connections(view.connections);

@@ -7,6 +7,7 @@ use proofcast_proto::wire::DeliveryMode;
 
 use super::burst_delay::BurstDelayEstimator;
 use super::demand::{Demand, RequestView};
+use super::push_lag::PushLagEstimator;
 use super::request_table::RequestTable;
 use super::sources::{SMALL_REQUEST_SIZE, SOURCE_DELAY, Source, SourceTable};
 use crate::stream_view::StreamView;
@@ -63,6 +64,7 @@ impl Policy {
 pub(super) struct PolicySelector {
     has_cache: bool,
     burst_delay: BurstDelayEstimator,
+    push_lag: PushLagEstimator,
     /// When a live block last lacked much within the time of the last resort, or most when it was late.
     near_miss_at: Option<Time>,
 }
@@ -72,16 +74,37 @@ impl PolicySelector {
         Self {
             has_cache,
             burst_delay: BurstDelayEstimator::new(),
+            push_lag: PushLagEstimator::default(),
             near_miss_at: None,
         }
     }
 
-    pub fn burst_delay(&self) -> &BurstDelayEstimator {
-        &self.burst_delay
+    /// Returns how long after a block's seal its bursts and pushes have arrived.
+    pub fn get_burst_delay(&self) -> Duration {
+        self.burst_delay.delay() + self.get_push_lag()
     }
 
-    pub fn burst_delay_mut(&mut self) -> &mut BurstDelayEstimator {
-        &mut self.burst_delay
+    /// Returns the part of that delay that follows from a pause of the viewer.
+    pub fn get_push_lag(&self) -> Duration {
+        self.push_lag.lag()
+    }
+
+    /// Records the first burst of a content, which arrived `delay` after its block's seal.
+    pub fn record_burst(&mut self, now: Time, delay: Duration) {
+        self.burst_delay.record_arrival(delay);
+        self.push_lag.record_push(now, delay);
+    }
+
+    pub fn update_delays(&mut self, view: &RequestView) {
+        if let Some(path) = view.path.filter(|path| path.mode.is_some()) {
+            self.burst_delay.limit_delay(path.max_burst_delay);
+        }
+        self.push_lag.update_lag(
+            view.stream.now,
+            view.path.and_then(|path| path.last_pause),
+            self.burst_delay.delay(),
+            view.stream.delivery.play_deadline(),
+        );
     }
 
     pub fn select_policy(
@@ -110,6 +133,7 @@ impl PolicySelector {
             Some(DeliveryMode::Stripes) => view.is_subscribed && has_neighbors,
             None => false,
         };
+        let push_lag = self.get_push_lag() * u32::from(gets_pushes && !demand.precedes_bursts);
         let mut burst_delay = self.burst_delay.delay();
         if gets_pushes && !demand.precedes_bursts {
             burst_delay += queue_delay;
@@ -133,11 +157,12 @@ impl PolicySelector {
             // A request arrives a round trip after the announcements so far left, so most stripes have spread by then.
             burst_delay = burst_delay.saturating_sub(view.get_round_trip() / 3);
         }
-        let are_bursts_over = now >= demand.sealed_at + burst_delay
+        let bursts_started_at = demand.sealed_at + push_lag;
+        let are_bursts_over = now >= bursts_started_at + burst_delay
             || (view.is_path_long()
                 && demand.is_sealed
                 && remaining_time < response_time + SOURCE_DELAY * 3
-                && now >= demand.sealed_at + burst_delay / 2);
+                && now >= bursts_started_at + burst_delay / 2);
         let is_late = is_late(view, demand) && (are_bursts_over || !gets_pushes);
 
         let fallback = sources.get_record(if self.has_cache {
@@ -156,7 +181,7 @@ impl PolicySelector {
             .max(delivery.play_deadline().mul_f64(lead_ratio));
         // A block can be sealed late, as after a takeover. The team then still gets its time first.
         let has_team_had_time =
-            now >= demand.sealed_at + burst_delay * 2 || (is_last_request && are_bursts_over);
+            now >= bursts_started_at + burst_delay * 2 || (is_last_request && are_bursts_over);
         let is_last_resort = demand.is_sealed
             && remaining_time <= lead_time
             && (has_team_had_time || !has_neighbors);
@@ -176,12 +201,13 @@ impl PolicySelector {
                 (false, false) => SMALL_REQUEST_SIZE.max(demand.data_count / 2),
             };
         let policy = Policy {
-            awaits_pushes: gets_pushes
-                && mode == Some(DeliveryMode::Stripes)
-                && has_neighbors
-                && !are_bursts_over
-                && !demand.precedes_bursts
-                && !is_last_resort,
+            awaits_pushes: !are_bursts_over
+                && (!push_lag.is_zero()
+                    || (gets_pushes
+                        && mode == Some(DeliveryMode::Stripes)
+                        && has_neighbors
+                        && !demand.precedes_bursts
+                        && !is_last_resort)),
             presumes_holdings: match mode {
                 Some(_) => are_bursts_over || (is_last_resort && !gets_pushes),
                 None => {
@@ -211,6 +237,7 @@ impl PolicySelector {
                 && (is_deficit_small || (is_last_request && are_bursts_over && !is_congested))
                 && !demand.is_backlog
                 && !view.lacks_cpu()
+                && push_lag.is_zero()
                 && demand.is_sealed,
             has_had_time: demand.is_sealed
                 && are_bursts_over

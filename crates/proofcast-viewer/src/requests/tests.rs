@@ -235,7 +235,11 @@ fn queue_on_the_downlink_extends_the_timeout() {
 fn graded_delays_postpone_requests_only_up_to_the_maximum_burst_delay() {
     let mut harness = Harness::new(DeliveryMode::Mesh, 20, 2);
     harness.path.max_burst_delay = millis(400);
-    (250..1_500).for_each(|delay_ms| harness.scheduler.record_burst_delay(millis(delay_ms)));
+    (250..1_500).for_each(|delay_ms| {
+        harness
+            .scheduler
+            .record_burst_delay(Time::ZERO, millis(delay_ms))
+    });
     assert_eq!(
         [380, 400].map(|age_ms| harness.poll_requests(age_ms).len()),
         [0, 1]

@@ -37,6 +37,13 @@ impl SplitterSession {
         (self.paths.as_mut()).is_some_and(|paths| paths.take_probe_answer(now))
     }
 
+    /// Records that the driver may skip the ticks before `deadline`, which is then no pause.
+    pub fn record_idle_deadline(&mut self, deadline: Time) {
+        if let Some(paths) = &mut self.paths {
+            paths.record_idle_deadline(deadline);
+        }
+    }
+
     pub fn can_submit_report(&self) -> bool {
         self.channel.has_capacity()
     }

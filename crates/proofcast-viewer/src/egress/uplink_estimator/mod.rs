@@ -87,6 +87,8 @@ pub(crate) struct Train {
     byte_count: usize,
     paced_duration: Duration,
     is_calibration: bool,
+    /// Whether the viewer woke too late to send a part of it at the paced rate. It is then not sampled.
+    is_late: bool,
 }
 
 /// What the pong of the active splitter says about the uplink.
@@ -180,6 +182,7 @@ impl UplinkEstimator {
             ended_at: now,
             byte_count: 0,
             is_calibration: self.is_calibrating,
+            is_late: false,
         });
         self.record_signal(now, byte_count);
     }
@@ -190,11 +193,17 @@ impl UplinkEstimator {
         } else {
             self.rate_kbps
         };
+        let mut ready_at = now;
         if let Some(train) = &mut self.train {
+            // A relay that wakes late would otherwise send one quantum for each wakeup, far below its rate.
+            let is_late = now - self.pacer.idle_at() > MIN_TRAIN_DURATION;
+            if is_late && train.byte_count > 0 && !train.is_calibration {
+                (ready_at, train.is_late) = (now - self.target_queue_delay * 2, true);
+            }
             train.byte_count += byte_count;
             train.paced_duration += compute_send_duration(byte_count, rate_kbps);
         }
-        self.pacer.record_send(now, byte_count, rate_kbps);
+        (self.pacer).record_late_send(now, ready_at, byte_count, rate_kbps);
     }
 
     /// Returns whether the current train must end before more media is sent.
@@ -398,6 +407,7 @@ impl UplinkEstimator {
     fn is_sample_due(&self, now: Time, train: &Train) -> bool {
         train.is_calibration
             || (self.timers.is_expired(Timer::Sample, now)
+                && !train.is_late
                 && train.paced_duration >= MIN_TRAIN_DURATION.mul_f64(3.0))
     }
 

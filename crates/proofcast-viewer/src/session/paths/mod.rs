@@ -130,7 +130,6 @@ pub(crate) struct SplitterPaths {
     is_refused: bool,
     is_stream_slow: bool,
     selected_at: Time,
-    block_interval: Duration,
     pauses: PauseDetector,
 }
 
@@ -216,7 +215,6 @@ impl SplitterPaths {
             is_refused: false,
             is_stream_slow: false,
             selected_at: now,
-            block_interval: welcome.delivery.block_interval(),
             pauses: PauseDetector::new(now),
         }
     }
@@ -316,6 +314,7 @@ impl SplitterPaths {
             selected_at: Some(self.selected_at),
             moved_at: None,
             lacks_cpu: self.pauses.lacks_cpu(),
+            last_pause: self.pauses.last_pause(),
         }
     }
 
@@ -448,6 +447,10 @@ impl SplitterPaths {
         self.pauses.take_probe_answer(now)
     }
 
+    pub fn record_idle_deadline(&mut self, deadline: Time) {
+        self.pauses.record_idle_deadline(deadline);
+    }
+
     pub fn record_tunneled_datagram(&mut self, now: Time) {
         self.last_received_at = now;
     }
@@ -505,7 +508,7 @@ impl SplitterPaths {
 
     /// Returns the pings that are due. They and all later pings carry `report`.
     pub fn poll_pings(&mut self, now: Time, report: PingReport) -> Vec<OutgoingSignal> {
-        self.record_activity(now);
+        self.pauses.record_activity(now);
         (self.queue_report).take_if(|(_, received_at)| now - *received_at > QUEUE_REPORT_LIFETIME);
         self.report.uplink_kbps = report.uplink_kbps;
         // Teammates seem silent to a viewer that lacks CPU, and a team that loses its mesh needs more of it.
@@ -591,12 +594,6 @@ impl SplitterPaths {
     /// Returns the queue that all members have in common at the splitter, or zero.
     pub fn get_queue_delay(&self) -> Duration {
         self.queue_report.map_or(Duration::ZERO, |(delay, _)| delay)
-    }
-
-    /// A driver skips the ticks between two blocks while those are pushed.
-    fn record_activity(&mut self, now: Time) {
-        let is_pushed = self.mode != Some(DeliveryMode::Stripes);
-        (self.pauses).record_activity(now, self.block_interval * u32::from(is_pushed));
     }
 
     /// Two splitters that see different addresses reveal the NAT before the first neighbors are drawn.

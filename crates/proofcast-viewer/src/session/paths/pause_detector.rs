@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
+use crate::messages::Pause;
+
 /// A longer gap between two ticks is a pause. It is three ticks.
 const MAX_TICK_GAP: Duration = millis(60);
 
@@ -18,8 +20,10 @@ const DECAY_SECONDS: f64 = 1.0;
 
 pub(super) struct PauseDetector {
     active_at: Time,
-    resumed_at: Time,
-    /// As of `resumed_at`.
+    /// Until when the driver skips ticks on purpose.
+    idle_until: Time,
+    last_pause: Option<Pause>,
+    /// As of the end of `last_pause`.
     paused_seconds: f64,
     probe_answered_at: Time,
 }
@@ -28,24 +32,37 @@ impl PauseDetector {
     pub fn new(now: Time) -> Self {
         Self {
             active_at: now,
-            resumed_at: Time::MIN,
+            idle_until: now,
+            last_pause: None,
             paused_seconds: 0.0,
             probe_answered_at: Time::MIN,
         }
     }
 
-    /// Records that the process runs. Its driver may skip the ticks of `max_idle_duration` on purpose.
-    pub fn record_activity(&mut self, now: Time, max_idle_duration: Duration) {
-        let gap = now - std::mem::replace(&mut self.active_at, now);
-        if gap > MAX_TICK_GAP + max_idle_duration {
+    /// Records that the driver may skip the ticks before `deadline`, until the process next runs.
+    pub fn record_idle_deadline(&mut self, deadline: Time) {
+        self.idle_until = deadline;
+    }
+
+    pub fn record_activity(&mut self, now: Time) {
+        let duration = now - self.active_at.max(self.idle_until);
+        (self.active_at, self.idle_until) = (now, now);
+        if duration > MAX_TICK_GAP {
             self.paused_seconds =
-                self.get_paused_seconds() + gap.min(MAX_COUNTED_PAUSE).as_secs_f64();
-            self.resumed_at = now;
+                self.get_paused_seconds() + duration.min(MAX_COUNTED_PAUSE).as_secs_f64();
+            self.last_pause = Some(Pause {
+                ended_at: now,
+                duration,
+            });
         }
     }
 
+    pub fn last_pause(&self) -> Option<Pause> {
+        self.last_pause
+    }
+
     pub fn has_paused_since(&self, time: Time) -> bool {
-        self.resumed_at > time
+        self.last_pause.is_some_and(|pause| pause.ended_at > time)
     }
 
     /// Returns whether to answer a probe. After a lack of CPU those of several seconds are read at once, and the
@@ -63,8 +80,10 @@ impl PauseDetector {
     }
 
     fn get_paused_seconds(&self) -> f64 {
-        let elapsed = (self.active_at - self.resumed_at).as_secs_f64();
-        self.paused_seconds * (-elapsed / DECAY_SECONDS).exp()
+        self.last_pause.map_or(0.0, |pause| {
+            let elapsed = (self.active_at - pause.ended_at).as_secs_f64();
+            self.paused_seconds * (-elapsed / DECAY_SECONDS).exp()
+        })
     }
 }
 
@@ -79,12 +98,14 @@ mod tests {
             (vec![5_000], 0, false),
             (vec![180; 20], 160, false),
             (vec![240; 2], 0, true),
+            (vec![80; 6], 0, true),
             ([vec![240; 20], vec![20; 60]].concat(), 0, false),
         ] {
             let (mut detector, mut now) = (PauseDetector::new(Time::ZERO), Time::ZERO);
             for gap_ms in &gaps_ms {
+                detector.record_idle_deadline(now + millis(idle_ms));
                 now = now + millis(*gap_ms);
-                detector.record_activity(now, millis(idle_ms));
+                detector.record_activity(now);
             }
             assert_eq!(detector.lacks_cpu(), expected, "gaps_ms={gaps_ms:?}");
         }

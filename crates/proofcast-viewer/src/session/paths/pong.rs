@@ -43,7 +43,7 @@ impl SplitterPaths {
             .paths
             .iter()
             .position(|path| path.address == ping.address)?;
-        self.record_activity(now);
+        self.pauses.record_activity(now);
         let is_queued = pong.queue_delay_ms > 0;
         if index == 0 {
             self.queue_report = Some((millis(pong.queue_delay_ms.into()), now));
@@ -151,12 +151,15 @@ impl SplitterPaths {
                 .map(|other| other.sent_at),
         });
         let has_paused = self.pauses.has_paused_since(ping.sent_at);
+        // Between its pauses such a viewer works off a backlog, behind which pings and pongs wait too.
+        let lacks_cpu = self.pauses.lacks_cpu();
         self.round_trip = Some(delays.round_trip);
         sample.queue_delay = delays.uplink;
         // A pause delays the ping only if it has begun before that was sent.
-        sample.is_disturbed = has_paused && delays.uplink > delays.downlink.max(MIN_ROUTE_STEP);
+        sample.is_disturbed =
+            lacks_cpu || (has_paused && delays.uplink > delays.downlink.max(MIN_ROUTE_STEP));
         result.has_route_grown = delays.has_route_grown;
-        result.downlink_delay = Some(delays.downlink).filter(|_| !has_paused);
+        result.downlink_delay = Some(delays.downlink).filter(|_| !has_paused && !lacks_cpu);
     }
 
     fn apply_active_state(&mut self, now: Time, pong: &Pong) {
