@@ -375,13 +375,13 @@ impl Viewer {
                 });
                 DatagramOutcome::Accepted
             }
-            Signal::PathProbe { .. } if !self.session.take_probe_answer(now) => {
-                DatagramOutcome::RateLimited
-            }
             Signal::PathProbe { sent_at } => {
+                let Some(received_at) = self.session.take_probe_answer(now) else {
+                    return DatagramOutcome::RateLimited;
+                };
                 let report = Signal::PathReport(proofcast_proto::wire::PathReport {
                     probe_sent_at: sent_at,
-                    received_at: now,
+                    received_at,
                     byte_count: self.counters.splitter_byte_count as u32,
                 });
                 self.egress.push_signals([(Recipient::Splitter, report)]);

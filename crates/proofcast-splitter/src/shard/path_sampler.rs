@@ -223,8 +223,17 @@ impl PathSampler {
             path.has_guessed |= oldest.is_some_and(|sent_at| claim.probe_sent_at > sent_at);
             return;
         };
+        let (probe, lost_count) = (path.probes[index], path.probes.len() - index - 1);
+        (self.queue).record_answer(now, &mut path.round_trips, claim.probe_sent_at, lost_count);
+        path.answers.record_answer(index);
+        path.probes.truncate(index);
+        // The member's process has paused. Members on one machine would otherwise report a common delay.
+        if claim.received_at == Time::MAX {
+            path.last_report = None;
+            return path.clear_windows();
+        }
         let mut report = Report {
-            probe: path.probes[index],
+            probe,
             reported_at: now,
             received_at: claim.received_at,
             // No claim can exceed the round trip.
@@ -234,10 +243,6 @@ impl PathSampler {
             .min(now - claim.probe_sent_at),
             received_byte_count: claim.byte_count,
         };
-        let lost_count = path.probes.len() - index - 1;
-        (self.queue).record_answer(now, &mut path.round_trips, claim.probe_sent_at, lost_count);
-        path.answers.record_answer(index);
-        path.probes.truncate(index);
         self.has_new_report = true;
         // A queue keeps delivering. An outage or a retransmission holds a connection's probes and releases them at once.
         match path.last_report {
@@ -619,6 +624,27 @@ mod tests {
                 create_congested(delay_ms),
             );
             assert_eq!(sample, (0, Some(0)), "member_count={member_count}");
+        }
+    }
+
+    #[test]
+    fn members_that_have_paused_give_no_sample_of_the_link() {
+        let (mut sampler, mut random) = (PathSampler::default(), StdRng::seed_from_u64(1));
+        for (round, has_paused) in (0..).zip([false, true, true, false]) {
+            let sent_at = Time::ZERO + millis(500) * round;
+            let now = sent_at + millis(300);
+            for id in sampler.start_round(sent_at, (0..4).map(SessionId), 4, u32::MAX, &mut random)
+            {
+                let probe = Message::Signal(Signal::PathProbe { sent_at });
+                sampler.record_message(id, &probe, Path::Udp(([192, 0, 2, 1], 1).into()), 100, 0);
+                let report = PathReport {
+                    probe_sent_at: sent_at,
+                    received_at: if has_paused { Time::MAX } else { sent_at },
+                    byte_count: 100 * round,
+                };
+                sampler.handle_report(now, id, report);
+            }
+            assert_eq!(sampler.poll_sample(now).is_none(), has_paused);
         }
     }
 

@@ -33,8 +33,8 @@ impl SplitterSession {
     }
 
     /// Returns whether to answer a probe of the splitter's link.
-    pub fn take_probe_answer(&mut self, now: Time) -> bool {
-        (self.paths.as_mut()).is_some_and(|paths| paths.take_probe_answer(now))
+    pub fn take_probe_answer(&mut self, now: Time) -> Option<Time> {
+        self.paths.as_mut()?.take_probe_answer(now)
     }
 
     /// Records that the driver may skip the ticks before `deadline`, which is then no pause.

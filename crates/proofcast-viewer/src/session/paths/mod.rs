@@ -443,7 +443,7 @@ impl SplitterPaths {
         self.mtu.record_content(content_size);
     }
 
-    pub fn take_probe_answer(&mut self, now: Time) -> bool {
+    pub fn take_probe_answer(&mut self, now: Time) -> Option<Time> {
         self.pauses.take_probe_answer(now)
     }
 

@@ -65,14 +65,19 @@ impl PauseDetector {
         self.last_pause.is_some_and(|pause| pause.ended_at > time)
     }
 
-    /// Returns whether to answer a probe. After a lack of CPU those of several seconds are read at once, and the
+    /// Returns the arrival time to report for a probe, which is [`Time::MAX`] after a recent pause.
+    /// Returns `None` for no answer: after a lack of CPU the probes of several seconds are read at once, and the
     /// answers of a whole audience would fill the splitter's link.
-    pub fn take_probe_answer(&mut self, now: Time) -> bool {
-        let is_allowed = !self.lacks_cpu() || now - self.probe_answered_at >= MAX_TICK_GAP;
-        if is_allowed {
-            self.probe_answered_at = now;
+    pub fn take_probe_answer(&mut self, now: Time) -> Option<Time> {
+        self.record_activity(now);
+        if self.lacks_cpu() && now - self.probe_answered_at < MAX_TICK_GAP {
+            return None;
         }
-        is_allowed
+        self.probe_answered_at = now;
+        match self.has_paused_since(now - Duration::from_secs_f64(DECAY_SECONDS)) {
+            true => Some(Time::MAX),
+            false => Some(now),
+        }
     }
 
     pub fn lacks_cpu(&self) -> bool {
@@ -90,6 +95,16 @@ impl PauseDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn probe_has_no_arrival_time_for_a_second_after_a_pause() {
+        let mut detector = PauseDetector::new(Time::ZERO);
+        for time_ms in (300..2_000).step_by(20) {
+            let now = Time::ZERO + millis(time_ms);
+            let expected = if time_ms < 1_300 { Time::MAX } else { now };
+            assert_eq!(detector.take_probe_answer(now), Some(expected));
+        }
+    }
 
     #[test]
     fn only_repeated_pauses_are_a_lack_of_cpu_and_it_ends_with_them() {
