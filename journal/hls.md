@@ -110,8 +110,19 @@ One run ended with a fatal `audioTrackLoadTimeOut` during 8 s without a feed. It
 without directives. The third timeout of any track is fatal unless a video playlist has arrived in between. The rule for Chromium's own player held that repetition for 1.5 target durations, while the audio's
 could pass and time out again. The rule now covers only reloads within 0.75 target durations.
 
-## Chromium's own player on a new viewer (open)
+## Chromium's own player at a start
 
-Five copies of `hls.test.js` side by side passed 14 of their 15 suites. In the other, Chromium's own player neither started nor failed. With a 1 s GOP and a viewer that had run for about a second, that happened in 1 of 65 starts,
-and in 4 of 61 before the two changes above. Each time the first playlists had one or two segments, and the video and the audio seem to have had different counts. After one reload of each, the player made no further request.
-Untried: hold a plain player's first playlist until every track has three segments. With a long GOP that delays its start by up to 20 s, so it should apply only to this player.
+It hung in about 1 of 100 starts on a new viewer, and the test loaded it up to three times because it also failed with an error.
+
+Its source and its media log show why. When it begins to play, each track whose listed segments are all fetched discards them, reloads its playlist, fetches the next segment and seeks there.
+A seek to a time that the other track lacks never ends, because a paused live player fetches nothing. The video completes a segment about 0.2 s before the audio, so the first playlists can end at different
+segments. In the logged hang the video held 2 to 3 s, and the audio 1 to 2 s. The tracks also reload one after the other, so by reading, the audio's reload could come too late to be held, and fail without a new segment.
+
+| Option | Outcome |
+|---|---|
+| Hold the first playlist until every track has three segments | Not built. It delays a start by up to 20 s, and the tracks can still end at different segments. |
+| List a segment only once all tracks have completed it | Not built. One can be completed between the two loads. |
+| This player's first playlists list one segment each, of a time that the multivariant playlist names. Its first reloads wait for the next. **Chosen.** | No failure in 431, 168 and 96 starts with GOPs of 1, 2 and 6 s. Before, 4 of 382 hung with 1 s, and 33 of 168 failed with 2 s. |
+
+The segment is the third newest, so the player continues two segments behind the edge without a wait. `Sec-Fetch-Dest` and `User-Agent` identify the player.
+A browser sends the former only to localhost and over HTTPS, so on another computer the player gets the ordinary playlists. The test no longer loads it a second time.

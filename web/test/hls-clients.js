@@ -7,13 +7,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import HLS from "hls-parser";
 
-import { FRAME_RATE, recordFrames } from "./frames.js";
+import { recordFrames } from "./frames.js";
 import { VIEWPORT } from "./tab.js";
 
 const resolveModule = createRequire(import.meta.url).resolve;
 const INDEX_FILTER = "crop=160:32:0:0,scale=16:2:flags=area,format=gray";
 const INDEX_SIZE = 32;
-const MAX_CHROMIUM_ATTEMPT_COUNT = 3;
 
 /** Each `start` runs in a page of another origin than the viewer's, and pushes fatal errors to `window.errors`. */
 const BROWSER_PLAYERS = {
@@ -58,17 +57,6 @@ export async function startBrowserPlayer(name, browser, url) {
   if (script) await page.addScriptTag({ path: resolveModule(script) });
   await page.evaluate(`({ ${start} }).start(${JSON.stringify(url)})`);
   return { name, page, listFrames: () => page.evaluate(() => window.frameIndices), listErrors: () => page.evaluate(() => window.errors) };
-}
-
-/** Chromium's own player can fail at its start if it fetches its first segments faster than it decodes one; see journal/hls.md. */
-export async function startChromiumPlayer(browser, url) {
-  for (let attemptCount = 1; ; attemptCount++) {
-    const client = await startBrowserPlayer("Chromium", browser, url);
-    const hasStarted = (frameCount) => window.errors.length > 0 || window.frameIndices.length > frameCount;
-    await client.page.waitForFunction(hasStarted, 2 * FRAME_RATE, { polling: 100, timeout: 60_000 });
-    if ((await client.listErrors()).length === 0 || attemptCount === MAX_CHROMIUM_ATTEMPT_COUNT) return client;
-    await client.page.close();
-  }
 }
 
 export function startFfmpeg(broadcast, url) {

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Broadcast, waitUntil } from "./broadcast.js";
 import { FRAME_RATE, createIndexedClip, waitForFrames } from "./frames.js";
-import { PlaylistChecker, startBrowserPlayer, startChromiumPlayer, startFfmpeg, startMpv } from "./hls-clients.js";
+import { PlaylistChecker, startBrowserPlayer, startFfmpeg, startMpv } from "./hls-clients.js";
 import { launchBrowser } from "./tab.js";
 
 const VIDEO_PID = 0x100;
@@ -79,8 +79,7 @@ function defineTests({ gopSeconds, isHevc = false }) {
     // Debian's Chromium has no HEVC decoder.
     if (!isHevc) {
       browser = await launchBrowser();
-      clients.push(...(await Promise.all(["hls.js", "Shaka"].map((name) => startBrowserPlayer(name, browser, url)))));
-      clients.push(await startChromiumPlayer(browser, url));
+      clients.push(...(await Promise.all(["hls.js", "Shaka", "Chromium"].map((name) => startBrowserPlayer(name, browser, url)))));
     }
     clients.push(startFfmpeg(broadcast, url), startMpv(broadcast, url));
     await checker.start(url);

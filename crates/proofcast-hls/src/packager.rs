@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use proofcast_remux::{Boundary, Demuxer, Event, Sample, TrackConfig, TrackInfo, TrackKind};
 
+use crate::Ticks;
 use crate::playlist::{ListedTrack, MediaPlaylist, MultivariantPlaylist};
 use crate::rendition::{Frame, Rendition, Segment};
 use crate::request::{PlaylistPosition, Request, RequestError, Resource, Response, TrackFile};
@@ -12,6 +13,10 @@ use crate::track::{AudioTrack, MainTrack};
 
 /// Bounds the memory. A sports feed has a few languages.
 const MAX_AUDIO_TRACK_COUNT: usize = 16;
+
+/// A pinned start precedes the newest segment by this many. Chromium's own player continues at the next
+/// one only while at most three follow, so there is room for one that is completed meanwhile.
+const PINNED_START_DISTANCE: usize = 2;
 
 /// Turns a live stream into playlists and fragments, in bounded memory.
 ///
@@ -82,15 +87,19 @@ impl Packager {
 
     /// For a media playlist without directives, returns the request that awaits its next segment.
     pub fn create_blocking_reload(&self, request: Request) -> Option<Request> {
-        let Resource::Track {
-            index,
-            file: TrackFile::Playlist(None),
-        } = request.0
-        else {
+        let Resource::Track { index, file } = request.0 else {
             return None;
         };
+        let rendition = self.find_rendition(index)?;
+        let sequence_number = match file {
+            TrackFile::Playlist(None) => rendition.get_incomplete_sequence_number(),
+            TrackFile::StartPlaylist(time) => {
+                (rendition.find_segment(time)).map_or(0, |segment| segment.sequence_number + 1)
+            }
+            _ => return None,
+        };
         let position = PlaylistPosition {
-            sequence_number: self.find_rendition(index)?.get_incomplete_sequence_number(),
+            sequence_number,
             part_index: None,
         };
         let file = TrackFile::Playlist(Some(position));
@@ -102,7 +111,9 @@ impl Packager {
             return Err(RequestError::NoSupportedTrack);
         }
         let response = match request.0 {
-            Resource::MultivariantPlaylist => self.create_multivariant_playlist(),
+            Resource::MultivariantPlaylist { pins_start } => {
+                self.create_multivariant_playlist(pins_start)
+            }
             Resource::Track { index, file } => self.read_track_file(index, file)?,
         };
         match response {
@@ -183,14 +194,27 @@ impl Packager {
     }
 
     /// It waits for the audio that has begun, because a player would never learn of it later.
-    fn create_multivariant_playlist(&self) -> Response {
+    fn create_multivariant_playlist(&self, pins_start: bool) -> Response {
         let tracks = Vec::from_iter(self.list_tracks());
         let has_begun = |track: &ListedTrack<'_>| track.rendition.get_open_segment().is_some();
         let is_starting = |track| has_begun(track) && !track.rendition.is_playable();
         if !self.main_track.is_published() || tracks.iter().any(is_starting) {
             return Response::Pending;
         }
-        Response::from_playlist(MultivariantPlaylist { tracks: &tracks }.to_string())
+        let playlist = MultivariantPlaylist {
+            tracks: &tracks,
+            start_time: self.select_start_time().filter(|_| pins_start),
+        };
+        Response::from_playlist(playlist.to_string())
+    }
+
+    /// Returns the middle of a segment, because the boundaries of the tracks differ by up to a frame.
+    fn select_start_time(&self) -> Option<Ticks> {
+        let rendition = &self.main_track.rendition;
+        let segments = rendition.list_segments().rev();
+        let complete_segments = segments.filter(|segment| rendition.is_complete(segment));
+        let segment = complete_segments.take(PINNED_START_DISTANCE + 1).last()?;
+        Some(segment.start_time + segment.duration / 2)
     }
 
     fn read_track_file(&self, index: usize, file: TrackFile) -> Result<Response, RequestError> {
@@ -222,9 +246,16 @@ impl Packager {
                     && (self.is_finished || !rendition.is_between_periods());
                 Some(match is_awaited || !is_ready {
                     true => Response::Pending,
-                    false => self.create_media_playlist(index, rendition, withheld_segment),
+                    false => self.create_media_playlist(index, rendition, withheld_segment, None),
                 })
             }
+            TrackFile::StartPlaylist(time) => match rendition.find_segment(time) {
+                Some(segment) if !self.is_finished => Some(match rendition.is_complete(segment) {
+                    true => self.create_media_playlist(index, rendition, None, Some(segment)),
+                    false => Response::Pending,
+                }),
+                _ => return self.read_track_file(index, TrackFile::Playlist(None)),
+            },
             TrackFile::InitSegment(number) => rendition.read_init_segment(number),
             TrackFile::Segment(number) => rendition.read_segment(number),
             TrackFile::Part {
@@ -240,6 +271,7 @@ impl Packager {
         index: usize,
         rendition: &Rendition,
         withheld_segment: Option<&Segment>,
+        start_segment: Option<&Segment>,
     ) -> Response {
         let other_tracks = self.list_tracks().filter(|track| track.index != index);
         let playlist = MediaPlaylist {
@@ -248,6 +280,7 @@ impl Packager {
             other_tracks: &Vec::from_iter(other_tracks),
             is_finished: self.is_finished,
             withheld_segment,
+            start_segment,
         };
         Response::from_playlist(playlist.to_string())
     }

@@ -33,6 +33,8 @@ pub(crate) struct ListedTrack<'a> {
 /// Has one variant for each audio codec, so a codec that a player lacks does not stop the others.
 pub(crate) struct MultivariantPlaylist<'a> {
     pub(crate) tracks: &'a [ListedTrack<'a>],
+    /// The `start` parameter of each media playlist's URL.
+    pub(crate) start_time: Option<Ticks>,
 }
 
 pub(crate) struct MediaPlaylist<'a> {
@@ -42,6 +44,8 @@ pub(crate) struct MediaPlaylist<'a> {
     pub(crate) is_finished: bool,
     /// A complete segment at whose last part the playlist ends, as if it were still open.
     pub(crate) withheld_segment: Option<&'a Segment>,
+    /// A complete segment that the playlist lists alone.
+    pub(crate) start_segment: Option<&'a Segment>,
 }
 
 /// A track with its current format.
@@ -68,16 +72,17 @@ impl Display for MultivariantPlaylist<'_> {
         // A player that takes the first variant gets the codec that all can decode.
         let is_aac = |group: &[FormattedTrack<'_>]| group[0].1.codec.starts_with("mp4a.40.");
         groups.sort_by_key(|group| !is_aac(group));
+        let query = &(self.start_time).map_or(String::new(), |time| format!("?start={time}"));
         for group in &groups {
-            write_audio_group(output, group, video.is_some())?;
+            write_audio_group(output, group, video.is_some(), query)?;
         }
         for group in &groups {
-            write_variant(output, video, group)?;
+            write_variant(output, video, group, query)?;
         }
         // A browser without a decoder for the audio still gets the picture.
         match (groups.iter()).any(|group| is_aac(group) || group[0].1.codec == "opus") {
             true => Ok(()),
-            false => write_variant(output, video, &[]),
+            false => write_variant(output, video, &[], query),
         }
     }
 }
@@ -87,6 +92,7 @@ fn write_audio_group(
     output: &mut Formatter<'_>,
     group: &[FormattedTrack<'_>],
     has_video: bool,
+    query: &str,
 ) -> fmt::Result {
     let default_index = (group.iter()).position(|(track, _)| !track.info.is_audio_description);
     for (index, &(ListedTrack { info, .. }, config)) in group.iter().enumerate() {
@@ -119,7 +125,11 @@ fn write_audio_group(
             write!(output, ",CHANNELS=\"{channel_count}\"")?;
         }
         if has_video || index > 0 {
-            write!(output, ",URI=\"hls/{}/media.m3u8\"", group[index].0.index)?;
+            write!(
+                output,
+                ",URI=\"hls/{}/media.m3u8{query}\"",
+                group[index].0.index
+            )?;
         }
         writeln!(output)?;
     }
@@ -130,6 +140,7 @@ fn write_variant(
     output: &mut Formatter<'_>,
     video: Option<FormattedTrack<'_>>,
     audio_group: &[FormattedTrack<'_>],
+    query: &str,
 ) -> fmt::Result {
     let Some((track, config)) = video.or(audio_group.first().copied()) else {
         return Ok(());
@@ -153,7 +164,7 @@ fn write_variant(
     if let Some(audio_codec) = audio_codec {
         write!(output, ",AUDIO=\"{audio_codec}\"")?;
     }
-    writeln!(output, "\nhls/{}/media.m3u8", track.index)
+    writeln!(output, "\nhls/{}/media.m3u8{query}", track.index)
 }
 
 impl Display for MediaPlaylist<'_> {
@@ -161,7 +172,8 @@ impl Display for MediaPlaylist<'_> {
         let targets = self.rendition.targets;
         let part_target = targets.part_duration;
         let hold_back = Seconds(HOLD_BACK_PART_COUNT * part_target);
-        let has_gap = self.rendition.list_segments().any(|segment| segment.is_gap);
+        let has_gap = (self.rendition.list_segments().chain(self.start_segment))
+            .any(|segment| segment.is_gap);
         let version = if has_gap { GAP_VERSION } else { VERSION };
         writeln!(output, "#EXTM3U\n#EXT-X-VERSION:{version}")?;
         writeln!(output, "#EXT-X-TARGETDURATION:{}", targets.segment_seconds)?;
@@ -172,6 +184,10 @@ impl Display for MediaPlaylist<'_> {
             "#EXT-X-PART-INF:PART-TARGET={}",
             Seconds(part_target)
         )?;
+        if let Some(segment) = self.start_segment {
+            self.write_segment_header(output, segment, None)?;
+            return self.write_segment(output, segment);
+        }
         let mut previous = None;
         let last_number = (self.withheld_segment).map_or(u64::MAX, |last| last.sequence_number);
         let segments = self.rendition.list_segments();

@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 
+use crate::Ticks;
+
 /// The path of the playlist that a player is given. All other paths begin with `/hls/`.
 pub const MULTIVARIANT_PATH: &str = "/live.m3u8";
 
@@ -11,8 +13,14 @@ pub struct Request(pub(crate) Resource);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
-    MultivariantPlaylist,
-    Track { index: usize, file: TrackFile },
+    /// With `pins_start`, it names each media playlist as a [`TrackFile::StartPlaylist`].
+    MultivariantPlaylist {
+        pins_start: bool,
+    },
+    Track {
+        index: usize,
+        file: TrackFile,
+    },
 }
 
 /// A file in `/hls/INDEX/`.
@@ -20,6 +28,8 @@ pub(crate) enum Resource {
 pub(crate) enum TrackFile {
     /// `media.m3u8`, once it lists the given position.
     Playlist(Option<PlaylistPosition>),
+    /// `media.m3u8?start=TIME`, which lists only the segment that contains the time.
+    StartPlaylist(Ticks),
     /// `initNUMBER.mp4`
     InitSegment(u64),
     /// `segmentNUMBER.m4s`
@@ -63,7 +73,7 @@ impl Request {
     /// `query` is the text after `?`. Its unknown parameters are ignored.
     pub fn parse(path: &str, query: &str) -> Result<Self, RequestError> {
         if path == MULTIVARIANT_PATH {
-            return Ok(Self(Resource::MultivariantPlaylist));
+            return Ok(Self(Resource::MultivariantPlaylist { pins_start: false }));
         }
         let (index, name) = (path.strip_prefix("/hls/"))
             .and_then(|path| path.split_once('/'))
@@ -75,7 +85,10 @@ impl Request {
                 .ok()
         };
         let file = match name {
-            "media.m3u8" => TrackFile::Playlist(parse_directives(query)?),
+            "media.m3u8" => match query.strip_prefix("start=").map(str::parse) {
+                Some(Ok(time)) => TrackFile::StartPlaylist(time),
+                _ => TrackFile::Playlist(parse_directives(query)?),
+            },
             _ => parse_part(name)
                 .or_else(|| parse_number("segment", ".m4s").map(TrackFile::Segment))
                 .or_else(|| parse_number("init", ".mp4").map(TrackFile::InitSegment))
@@ -83,6 +96,30 @@ impl Request {
         };
         let index = index.parse().map_err(|_| RequestError::NotFound)?;
         Ok(Self(Resource::Track { index, file }))
+    }
+
+    /// Makes a multivariant playlist name media playlists that list one segment each, all of the same time.
+    /// The driver must pass each later load of those through [`Self::into_reload`].
+    ///
+    /// Chromium's own player discards what it has fetched before it plays, and continues each track at
+    /// its next segment. It hangs or fails unless those have the same time. See journal/hls.md.
+    pub fn pin_start(self) -> Self {
+        match self.0 {
+            Resource::MultivariantPlaylist { .. } => {
+                Self(Resource::MultivariantPlaylist { pins_start: true })
+            }
+            Resource::Track { .. } => self,
+        }
+    }
+
+    /// Turns the request for a pinned start into one for the whole playlist.
+    pub fn into_reload(mut self) -> Self {
+        if let Resource::Track { file, .. } = &mut self.0
+            && matches!(file, TrackFile::StartPlaylist(_))
+        {
+            *file = TrackFile::Playlist(None);
+        }
+        self
     }
 }
 

@@ -192,5 +192,9 @@ impl Segment {
 /// Returns the number after the first `prefix` in `text`.
 pub fn parse_number(text: &str, prefix: &str) -> f64 {
     let (_, rest) = text.split_once(prefix).expect(prefix);
-    rest.split([',', '\n']).next().unwrap().parse().unwrap()
+    rest.split([',', '"', '\n'])
+        .next()
+        .unwrap()
+        .parse()
+        .unwrap()
 }

@@ -2,6 +2,7 @@
 
 mod client;
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use proofcast_hls::{Request, RequestError, Response};
@@ -232,6 +233,36 @@ fn requests_wait_for_what_they_name() {
         client.packager.create_response(reload),
         Ok(Response::Pending)
     );
+}
+
+#[test]
+fn pinned_start_lists_one_segment_of_the_same_time_in_each_track() {
+    let (mut client, mut start_numbers) = (Client::default(), BTreeSet::new());
+    let request = Request::parse("/live.m3u8", "").unwrap().pin_start();
+    for block in encode_clip(9, "-g 25").chunks(10 * PACKET_SIZE) {
+        client.push(block);
+        let Ok(Response::Content { pieces, .. }) = client.packager.create_response(request) else {
+            continue;
+        };
+        let time = parse_number(str::from_utf8(&pieces[0]).unwrap(), "?start=");
+        let numbers = [0, 1].map(|index| {
+            let path = format!("/hls/{index}/media.m3u8");
+            let text = client.fetch_text(&format!("{path}?start={time}"));
+            assert_eq!(text.matches("#EXTINF").count(), 1, "{text}");
+            let start = Request::parse(&path, &format!("start={time}")).unwrap();
+            assert_eq!(Ok(start.into_reload()), Request::parse(&path, ""));
+            let number = parse_number(&text, "MEDIA-SEQUENCE:") as usize;
+            let reload = Request::parse(&path, &format!("_HLS_msn={}", number + 1));
+            assert_eq!(client.packager.create_blocking_reload(start), reload.ok());
+            number
+        });
+        assert_eq!(
+            numbers,
+            [client.list_segments(0).len().saturating_sub(3); 2]
+        );
+        start_numbers.insert(numbers[0]);
+    }
+    assert_eq!(start_numbers, BTreeSet::from_iter(0..6));
 }
 
 #[test]

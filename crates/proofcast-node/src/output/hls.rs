@@ -41,12 +41,21 @@ struct Service {
     allowed_origins: Vec<WebOrigin>,
 }
 
-/// A request with the `User-Agent` that tells its player from others.
-type PlayerRequest = (hls::Request, Option<HeaderValue>);
+/// The headers that tell a player from others.
+#[derive(PartialEq)]
+struct Player {
+    user_agent: Option<HeaderValue>,
+    /// Whether it is Chromium's own player. A script's player in that browser has the same `user_agent`.
+    is_chromium: bool,
+}
+
+type PlayerRequest = (hls::Request, Player);
 
 struct PlainLoad {
     request: PlayerRequest,
     time: Instant,
+    /// Whether the response was a pinned start, whose reload always needs the next segment.
+    is_start: bool,
     /// Awaits the first segment that the response lacked.
     blocking_reload: hls::Request,
 }
@@ -130,8 +139,7 @@ async fn wait_until_idle(request_times: &mut watch::Receiver<Instant>, duration:
 }
 
 async fn serve_file(State(service): State<Arc<Service>>, uri: Uri, headers: HeaderMap) -> Response {
-    let user_agent = headers.get(header::USER_AGENT).cloned();
-    let result = service.create_response(&uri, user_agent).await;
+    let result = service.create_response(&uri, Player::new(&headers)).await;
     let mut response = result.unwrap_or_else(|error| {
         let status = StatusCode::from_u16(error.get_status_code()).expect("the code is valid");
         (status, format!("{error}\n")).into_response()
@@ -144,12 +152,19 @@ async fn serve_file(State(service): State<Arc<Service>>, uri: Uri, headers: Head
     response
 }
 
+impl Player {
+    fn new(headers: &HeaderMap) -> Self {
+        let read_header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        Self {
+            user_agent: headers.get(header::USER_AGENT).cloned(),
+            is_chromium: matches!(read_header("sec-fetch-dest"), Some("video" | "audio"))
+                && read_header("user-agent").is_some_and(|text| text.contains("Chrome/")),
+        }
+    }
+}
+
 impl Service {
-    async fn create_response(
-        &self,
-        uri: &Uri,
-        user_agent: Option<HeaderValue>,
-    ) -> Result<Response, RequestError> {
+    async fn create_response(&self, uri: &Uri, player: Player) -> Result<Response, RequestError> {
         let request = hls::Request::parse(uri.path(), uri.query().unwrap_or_default())?;
         let Ok(_permit) = self.permits.try_acquire() else {
             let message = format!("{MAX_PENDING_REQUEST_COUNT} requests are pending already\n");
@@ -157,9 +172,15 @@ impl Service {
         };
         if uri.path() == MULTIVARIANT_PATH {
             // A new player's first loads are no reloads, even if another has its `User-Agent`.
-            (self.lock_plain_loads()).retain(|load| load.request.1 != user_agent);
+            (self.lock_plain_loads()).retain(|load| load.request.1 != player);
         }
-        let player_request = (request, user_agent);
+        let player_request = (request, player);
+        let is_reload = (self.lock_plain_loads().iter()).any(|load| load.request == player_request);
+        let request = match is_reload {
+            true => request.into_reload(),
+            false if player_request.1.is_chromium => request.pin_start(),
+            false => request,
+        };
         self.delay_early_reload(&player_request).await;
         let mut content = pin!(self.wait_for_content(request));
         loop {
@@ -167,7 +188,7 @@ impl Service {
             let target_duration = self.packager.borrow().get_target_duration();
             match timeout(3 * target_duration, &mut content).await {
                 Ok(result) => {
-                    self.record_plain_load(player_request);
+                    self.record_plain_load(player_request, request);
                     return result;
                 }
                 // A player may be started before the match, as with `/stream.ts`.
@@ -188,15 +209,16 @@ impl Service {
     async fn delay_early_reload(&self, request: &PlayerRequest) {
         let target_duration = self.packager.borrow().get_target_duration();
         let blocking_reload = (self.lock_plain_loads().iter())
-            .find(|load| load.request == *request && load.time.elapsed() < target_duration * 3 / 4)
+            .find(|load| load.request == *request)
+            .filter(|load| load.is_start || load.time.elapsed() < target_duration * 3 / 4)
             .map(|load| load.blocking_reload);
         if let Some(reload) = blocking_reload {
             let _ = timeout(target_duration * 3 / 2, self.wait_for_content(reload)).await;
         }
     }
 
-    fn record_plain_load(&self, request: PlayerRequest) {
-        if let Some(blocking_reload) = self.packager.borrow().create_blocking_reload(request.0) {
+    fn record_plain_load(&self, request: PlayerRequest, answered: hls::Request) {
+        if let Some(blocking_reload) = self.packager.borrow().create_blocking_reload(answered) {
             let mut loads = self.lock_plain_loads();
             loads.retain(|load| load.request != request);
             if loads.len() == MAX_PENDING_REQUEST_COUNT {
@@ -205,6 +227,7 @@ impl Service {
             loads.push(PlainLoad {
                 request,
                 time: Instant::now(),
+                is_start: answered != answered.into_reload(),
                 blocking_reload,
             });
         }
