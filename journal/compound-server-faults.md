@@ -48,7 +48,17 @@ At 5 Mb/s the announcements alone take 0.6 s, and all precede the first turn. On
 
 ## An empty group in a cut
 Its standby became active after 1 s, because only the store can tell a cut from a failure. It now waits while the group's record in the store keeps changing. Without a store it acts as before.
-It asks for no sealer either, whose epoch the heal would end. So after a power loss, viewers that have only a cache wait up to 1.8 s, from 1.1.
+It asked for no sealer either, whose epoch the heal would end. That cost the viewers that have only a cache: six of them behind the shipped nginx, with the leader paused three times, stalled for up to 2.9 s and skipped packets.
+
+| When the standby of an empty group asks for a sealer | Pause: longest stall of each run | Cut before the first join |
+|---|---|---|
+| Once the store shows the failure, after 1.1 to 1.8 s | 2.8 and 2.9 s | One epoch |
+| After 1.1 s, if it has an origin | 2.3, 2.9 and 3.3 s, each with skipped packets | Three epochs |
+| With its offer, if a cache has asked its origin in the last 3 s. **Chosen.** | 1.6, 1.7, 2.1 and 2.2 s, and nothing skipped | One epoch, or three if a cache asks |
+
+Wrong guess: that the wait for the store was the whole cause. An origin answers 503 after 900 ms without a block, and nginx then counts the healthy standby as failed too.
+For 10 s it alternates between both backup lines, so every second request waits 1.2 s for the paused origin. A new epoch within 900 ms avoids that answer.
+The simulator's cache does not report its requests to an origin, so it still has the first row's rule. The load average of these runs was 130 to 230.
 
 ## Left
 Seed 700850: the sealer and splitter of three viewers loses power while the other side of their partition has a lower epoch. That side renews its epoch at its own position, and they miss the media in between.

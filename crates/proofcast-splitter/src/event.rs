@@ -88,6 +88,8 @@ pub enum Command {
     SubmitFigures(Bytes),
     /// Starts [`SplitterEvent::Publish`], for a process with an HTTP origin.
     EnablePublications,
+    /// A cache has just asked that origin for the stream.
+    RecordOriginRequest,
     /// Sets the wall time against which certificates expire.
     SetUnixTime { seconds: u64 },
     /// Sets the clock that dates bans, commands and live documents. Without it, the driver dates the

@@ -1,6 +1,6 @@
 //! What an origin has answered, for the metrics.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use axum::http::StatusCode;
 
@@ -11,6 +11,7 @@ const STATUS_CODES: [u16; 8] = [200, 204, 206, 404, 405, 410, 416, 503];
 pub struct OriginCounters {
     response_counts: [AtomicU64; STATUS_CODES.len()],
     body_byte_count: AtomicU64,
+    has_stream_request: AtomicBool,
 }
 
 impl OriginCounters {
@@ -25,6 +26,15 @@ impl OriginCounters {
 
     pub fn body_byte_count(&self) -> u64 {
         self.body_byte_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a path of the stream has been requested since the last call.
+    pub(crate) fn take_stream_request(&self) -> bool {
+        self.has_stream_request.swap(false, Ordering::Relaxed)
+    }
+
+    pub(super) fn record_stream_request(&self) {
+        self.has_stream_request.store(true, Ordering::Relaxed);
     }
 
     pub(super) fn record_response(&self, status: StatusCode, body_size: u64) {

@@ -74,6 +74,7 @@ impl OriginService {
             .ok_or(StatusCode::NOT_FOUND)?;
         let (rendition, path) =
             CachePath::parse_any_rendition(self.stream, path).ok_or(StatusCode::NOT_FOUND)?;
+        self.counters.record_stream_request();
         let body = self.wait_for_body(rendition, path).await?;
         Ok(response::create_body_response(path, body, &request.headers))
     }

@@ -403,6 +403,10 @@ impl SplitterDriver {
             );
             let unix_ms = crate::clock::get_unix_time((self.get_wall_time)()).as_millis() as u64;
             (self.server).handle_command(now, Command::SetWallClock { unix_ms });
+            if (self.origin.as_ref()).is_some_and(|origin| origin.counters().take_stream_request())
+            {
+                (self.server).handle_command(now, Command::RecordOriginRequest);
+            }
             let mut status = self.server.get_status(now, None);
             status.store_error.clone_from(&self.store.error.borrow());
             for group in &mut status.stale_groups {

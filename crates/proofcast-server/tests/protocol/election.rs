@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use proofcast_cluster::Channel;
 use proofcast_proto::wire::{Message, Notice, Signal};
 use proofcast_proto::{BlockId, Epoch, EpochCertificate, Time, millis};
-use proofcast_splitter::{Command, SplitterEvent, SplitterRole};
+use proofcast_splitter::{Command, SplitterEvent, SplitterRole, StoreEvent};
 use proofcast_viewer::lab::ViewerHooks;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -103,6 +103,40 @@ fn cut_between_core_nodes_elects_nobody_while_every_viewer_has_the_stream() {
     network.run_for(2_000);
     assert_eq!(list_epochs(&network), [epoch].into());
     assert_all_playback(&network);
+}
+
+/// The viewers of a cache have no session, so they cannot tell a standby that its leader has failed.
+#[test]
+fn standby_with_cache_viewers_seals_within_400_ms_whenever_its_leader_last_wrote_to_the_store() {
+    for failed_at_ms in (4_000..5_000).step_by(200) {
+        let mut network = start_empty_group();
+        run_with_store(&mut network, failed_at_ms);
+        network.splitters[1].handle_command(network.now, Command::RecordOriginRequest);
+        network.active_index = 1;
+        run_with_store(&mut network, 400);
+        assert_eq!(list_sealers(&network), [1], "failed_at_ms={failed_at_ms}");
+    }
+}
+
+#[test]
+fn cut_in_an_empty_group_with_a_store_activates_nobody_and_seals_only_for_cache_viewers() {
+    for (request_age_ms, expected_sealers) in [(3_000, &[0][..]), (0, &[0, 1])] {
+        let mut network = start_empty_group();
+        run_with_store(&mut network, 4_000);
+        network.splitters[1].handle_command(network.now, Command::RecordOriginRequest);
+        run_with_store(&mut network, request_age_ms);
+        network.cut_link(0, 1);
+        run_with_store(&mut network, 3_000);
+        network.add_viewers(8);
+        run_with_store(&mut network, 5_000);
+        assert_eq!(list_sealers(&network), expected_sealers);
+        let standby_role = network.splitters[1].get_status(network.now).role;
+        assert_eq!(standby_role, SplitterRole::Standby);
+        network.cut_links.clear();
+        run_with_store(&mut network, 12_000);
+        assert_eq!(list_sealers(&network), [0]);
+        assert_all_playback(&network);
+    }
 }
 
 #[test]
@@ -298,6 +332,28 @@ fn add_viewers(network: &mut Network, viewer_counts: &[usize]) {
         .filter(|status| status.role == SplitterRole::Active)
         .map(|status| status.viewer_count);
     assert_eq!(Vec::from_iter(counts), viewer_counts);
+}
+
+fn start_empty_group() -> Network {
+    let mut network = Network::create(1, 1, 0, &Default::default());
+    for splitter in &mut network.splitters {
+        splitter.handle_command(network.now, Command::EnablePublications);
+    }
+    network
+}
+
+/// Gives the standby, splitter 1, the group's newest record every 200 ms.
+fn run_with_store(network: &mut Network, duration_ms: u64) {
+    for _ in 0..duration_ms / 200 {
+        network.run_for(200);
+        let record = (network.splitter_events.iter().rev()).find_map(|event| match event {
+            SplitterEvent::PublishGroup { record, .. } => Some(record.clone()),
+            _ => None,
+        });
+        if let Some(record) = record {
+            network.splitters[1].handle_store(network.now, StoreEvent::GroupRecord(record));
+        }
+    }
 }
 
 fn list_epochs(network: &Network) -> BTreeSet<Epoch> {

@@ -66,6 +66,8 @@ pub struct Cluster {
     demand_since: Option<Time>,
     /// The group's record in the store, and when that last changed.
     stored_record: Option<(Bytes, Time)>,
+    /// When a cache last asked this process's origin for the stream.
+    origin_requested_at: Time,
     started_at: Time,
     /// When this process last became active, or could not hear the others.
     resumed_at: Time,
@@ -104,6 +106,7 @@ impl Cluster {
             acceptance_counts: AcceptanceCounts::default(),
             demand_since: None,
             stored_record: None,
+            origin_requested_at: Time::MIN,
             started_at: now,
             resumed_at: now,
             shutdown: None,
@@ -145,8 +148,11 @@ impl Cluster {
 
     /// Returns whether viewers wait for this process's media, so that it needs a sealer.
     pub fn needs_stream(&self, now: Time, local: LocalState) -> bool {
+        let has_cache_viewers = self.origin_requested_at > now - TAKEOVER_TIMEOUT;
         match self.role {
             Role::Starting | Role::Following(_) => false,
+            // They cannot accept an offer, and the store shows a failure too late for their deadline.
+            Role::Offering(..) if has_cache_viewers && local.member_count == 0 => true,
             Role::Offering(..) if self.is_leader_recorded(now) => {
                 self.acceptance_counts.member_count > 0
             }
@@ -186,6 +192,10 @@ impl Cluster {
     /// See [`MediaMonitor::set_slow_stream`].
     pub fn set_slow_stream(&mut self, is_slow: bool) -> bool {
         self.media.set_slow_stream(is_slow)
+    }
+
+    pub fn record_origin_request(&mut self, now: Time) {
+        self.origin_requested_at = now;
     }
 
     pub fn record_newcomer(&mut self) {

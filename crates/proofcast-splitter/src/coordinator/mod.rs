@@ -173,6 +173,7 @@ impl Coordinator {
         match command {
             Command::Shutdown => self.cluster.begin_shutdown(now),
             Command::EnablePublications => self.has_origin = true,
+            Command::RecordOriginRequest => self.cluster.record_origin_request(now),
             Command::SetDraining(is_draining) => {
                 self.update_admission(now, AdmissionInput::Draining(is_draining))
             }

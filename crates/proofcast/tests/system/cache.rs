@@ -161,6 +161,24 @@ fn cache_viewers_lose_nothing_with_40_distant_origins_and_a_lost_sealer() -> Res
     harness.assert_identical_output(4)
 }
 
+/// A standby without members becomes active only after 1.1 s, which is too late for the viewers of a cache.
+#[test]
+fn standby_whose_origin_is_in_use_seals_before_it_becomes_active() -> Result<()> {
+    let mut harness = Harness::new(2)?;
+    let _nginx = Nginx::start_with(&mut harness, |origins| Ok(origins[1..].to_vec()))?;
+    harness.start_nodes(0)?;
+    let viewer = harness.start_cache_only_viewer()?;
+    harness.viewers.push(viewer);
+    harness.assert_identical_output(2)?;
+    harness.signal_splitter(0, Signal::SIGSTOP)?;
+    let standby = harness.get_splitter_process(1);
+    standby.wait_for_log("serves its group")?;
+    let log = standby.read_log();
+    let (before_activation, _) = log.split_once("serves its group").unwrap();
+    assert!(before_activation.contains("the sealer is active"));
+    harness.assert_identical_output(3)
+}
+
 #[test]
 fn nginx_skips_a_silent_standby_but_never_a_slow_active_origin() -> Result<()> {
     let mut harness = Harness::new(2)?;
