@@ -225,6 +225,7 @@ for name in "${load_names[@]}" swarm source; do
     }
 done
 printf '\nLoad viewers (no peer-to-peer relay)\n%s\n\nReal team\n' "$(cat "$output"/load*.txt)"
+"$program" lab list-bans --config "$config" --output "$output/ban_list"
 "$program" lab check "${scenario[@]}" "$output/source.history" "$output/swarm.history" \
-    --fault "0=$killed_at" --config "$config" --report "$output/team.json"
+    --fault "0=$killed_at" --config "$config" --ban-list "$output/ban_list" --report "$output/team.json"
 ((exit_status == 0))

@@ -1,15 +1,18 @@
 """Runs one host's part: its servers and their faults, or its teams and their checks."""
 
+import contextlib
 import gzip
+import http.client
 import json
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Any
 
 from inventory import CORE_GROUP, Fault, Port, Region, Splitter, Team, load_inventory, load_scenario
-from monitor import fetch_status, take_sample
+from monitor import fetch_body, fetch_status, take_sample
 from preparation import write_cache_config
 
 # The first process of a group to start becomes its active splitter.
@@ -17,6 +20,11 @@ STANDBY_DELAY_S = 3
 
 # After the run, the last bans reach the store.
 SETTLING_TIME_S = 3
+
+BAN_LIST_NAME = "ban_list"
+
+# A store host reads 200,000 bans in a few seconds.
+BAN_LIST_TIMEOUT_S = 60
 
 
 class Host:
@@ -42,10 +50,14 @@ class Host:
                 self.start_servers(self.region)
                 self.start_audience(self.region, thread_count)
             samples = self.monitor_run(interface)
+            if self.address in self.list_surviving_stores():
+                self.serve_ban_list()
+            if self.teams:
+                self.fetch_ban_list()
             self.write_result(samples, {team.name: self.check_team(team) for team in self.teams})
             if "etcd" in self.processes:
                 # The other hosts' checks read the store.
-                self.end_processes(self.processes.keys() - {"etcd"})
+                self.end_processes(self.processes.keys() - {"etcd", "file_server"})
                 signal.pause()
         finally:
             self.end_processes(set(self.processes))
@@ -182,6 +194,39 @@ class Host:
             self.running_splitters.pop(name, None)
             self.faults.append(fault.name)
 
+    def list_surviving_stores(self) -> list[str]:
+        """Returns the store host of this host's region first."""
+        failing_region = self.inventory.get_failing_region()
+        regions = sorted(self.inventory.regions, key=lambda region: region != self.region)
+        return [region.store for region in regions if region != failing_region]
+
+    def serve_ban_list(self) -> None:
+        """Reads the ban log once for all teams' checks."""
+        directory = self.output / "public"
+        directory.mkdir()
+        self.start_process(
+            "list_bans",
+            *(self.program, "lab", "list-bans", "--config", self.site / "splitter.toml"),
+            *("--output", directory / BAN_LIST_NAME),
+        )
+        self.processes["list_bans"].wait()
+        self.start_process(
+            "file_server",
+            *(sys.executable, "-m", "http.server", int(Port.BAN_LIST), "--bind", self.address),
+            *("--directory", directory),
+        )
+
+    def fetch_ban_list(self) -> None:
+        """Without the list after BAN_LIST_TIMEOUT_S, each check reads the store's ban log."""
+        deadline = time.monotonic() + BAN_LIST_TIMEOUT_S
+        while time.monotonic() < deadline:
+            for store in self.list_surviving_stores():
+                url = f"http://{store}:{Port.BAN_LIST}/{BAN_LIST_NAME}"
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    (self.output / BAN_LIST_NAME).write_bytes(fetch_body(url, BAN_LIST_TIMEOUT_S))
+                    return
+            time.sleep(1)
+
     def check_team(self, team: Team) -> dict[str, Any] | None:
         """Returns the team's report, or `None` if its check could not make one."""
         self.processes[team.name].wait()
@@ -190,6 +235,7 @@ class Host:
             f"{team.name}.check",
             *(self.program, "lab", "check", *self.list_team_arguments(team)),
             *(f"{team.name}.history", "--report", report),
+            *([f"--ban-list={BAN_LIST_NAME}"] if (self.output / BAN_LIST_NAME).exists() else []),
             *(
                 f"--fault={index}={self.start_at + self.get_fault_second(fault)}"
                 for index, fault in enumerate(team.faults)

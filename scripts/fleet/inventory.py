@@ -13,6 +13,7 @@ CORE_GROUP = "core"
 class Port(IntEnum):
     STORE = 2379
     STORE_PEER = 2380
+    BAN_LIST = 2381
     FEED = 5000
     SPLITTER = 7000
     ORIGIN = 7080

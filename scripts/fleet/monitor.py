@@ -39,9 +39,15 @@ def select_fields(status: dict[str, Any]) -> dict[str, Any]:
 
 def fetch_status(address: str) -> dict[str, Any] | None:
     """Returns `None` if the splitter does not answer in time."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    url = f"http://{address}/api/status"
-    with contextlib.suppress(OSError), opener.open(url, timeout=STATUS_TIMEOUT_S) as response:
-        status: dict[str, Any] = json.load(response)
+    with contextlib.suppress(OSError):
+        body = fetch_body(f"http://{address}/api/status", STATUS_TIMEOUT_S)
+        status: dict[str, Any] = json.loads(body)
         return status
     return None
+
+
+def fetch_body(url: str, timeout_s: float) -> bytes:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=timeout_s) as response:
+        body: bytes = response.read()
+        return body

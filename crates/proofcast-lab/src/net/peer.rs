@@ -1,6 +1,7 @@
 //! Runs every session of one planned peer on the production driver.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use proofcast_node::Clock;
@@ -75,20 +76,14 @@ impl PeerContext {
     /// Tells this process's attackers the keys with which attackers in any process may rejoin.
     pub fn share_replacement_identities(&self) {
         for index in 0..self.plan.peers.len() {
-            if self.plan.get_attacker_group(index).is_some_and(|group| {
-                group.after_expulsion == AfterExpulsion::RejoinNewIdentity
-                    || (group.behaviors.iter())
-                        .any(|behavior| behavior.kind == BehaviorKind::SelectTeam)
-            }) {
-                for generation in 1..=MAX_KNOWN_GENERATION {
-                    let identity = match &self.broadcast {
-                        Some(broadcast) => broadcast.create_identity(&self.plan, index, generation),
-                        None => self.plan.create_identity(index, generation),
-                    };
-                    let peer_id = identity.public_key();
-                    self.coalition
-                        .insert_peer(peer_id, self.plan.create_profile(index, Time::MIN));
-                }
+            for generation in list_known_generations(&self.plan, index).skip(1) {
+                let identity = match &self.broadcast {
+                    Some(broadcast) => broadcast.create_identity(&self.plan, index, generation),
+                    None => self.plan.create_identity(index, generation),
+                };
+                let peer_id = identity.public_key();
+                self.coalition
+                    .insert_peer(peer_id, self.plan.create_profile(index, Time::MIN));
             }
         }
     }
@@ -126,11 +121,13 @@ impl PeerContext {
             notices,
         };
         if let Some(Broadcast {
-            splitters, cache, ..
+            all_splitters,
+            cache,
+            ..
         }) = &self.broadcast
         {
             peer.network.link.lock_state().external_servers = ExternalServers {
-                splitters: splitters.clone(),
+                splitters: all_splitters.clone(),
                 cache: cache.as_ref().map(|cache| cache.address),
             };
             peer.cache_proxy = (cache.as_ref())
@@ -274,4 +271,13 @@ impl<'a, T: Transport> Peer<'a, T> {
         }
         driver.into_protocol()
     }
+}
+
+/// Returns the generations of the peer at `index` whose identities are derived before the run.
+pub fn list_known_generations(plan: &Plan, index: usize) -> RangeInclusive<u32> {
+    let replaces_identity = plan.get_attacker_group(index).is_some_and(|group| {
+        group.after_expulsion == AfterExpulsion::RejoinNewIdentity
+            || (group.behaviors.iter()).any(|behavior| behavior.kind == BehaviorKind::SelectTeam)
+    });
+    0..=MAX_KNOWN_GENERATION * u32::from(replaces_identity)
 }

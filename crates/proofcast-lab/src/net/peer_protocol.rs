@@ -73,7 +73,7 @@ impl PeerProtocol<'_> {
         self.context
             .broadcast
             .as_ref()
-            .filter(|broadcast| broadcast.splitters.contains(&source))?;
+            .filter(|broadcast| broadcast.all_splitters.contains(&source))?;
         let datagram = Datagram::parse(plan.stream, bytes)
             .ok()
             .filter(|datagram| datagram.origin == Origin::Splitter)?;

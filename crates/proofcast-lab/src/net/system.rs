@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use proofcast_node::network::{Network, SystemNetwork, raise_descriptor_limit};
-use proofcast_proto::StreamLink;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 
@@ -53,9 +52,9 @@ pub fn reserve_descriptors(socket_count: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn resolve_link(link: &StreamLink) -> anyhow::Result<Vec<SocketAddr>> {
+pub async fn resolve_splitters(splitters: &[String]) -> anyhow::Result<Vec<SocketAddr>> {
     let mut addresses = Vec::new();
-    for splitter in &link.splitters {
+    for splitter in splitters {
         addresses.extend(
             SystemNetwork
                 .resolve_address(splitter)

@@ -22,6 +22,8 @@ pub enum Command {
     Source(swarm::SourceArguments),
     /// Merge the histories of `lab swarm` and `lab source` into a report
     Check(swarm::CheckArguments),
+    /// Write the times of the store's bans to a file, for `lab check --ban-list`
+    ListBans(swarm::ListBansArguments),
     /// Load your own splitter with light viewers that skip the peer-to-peer relay
     Load(load::LoadArguments),
     /// Fill an empty test store with bans of random identities
@@ -62,6 +64,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Swarm(arguments) => block_on(swarm::run_swarm(arguments)),
         Command::Source(arguments) => block_on(swarm::run_source(arguments)),
         Command::Check(arguments) => block_on(swarm::check_histories(arguments)),
+        Command::ListBans(arguments) => swarm::list_bans(arguments),
         Command::Load(arguments) => block_on(load::run_load(arguments)),
         Command::PreloadBans(arguments) => load::preload_bans(arguments),
         Command::Node { settings } => block_on(net::run_node(&settings)),

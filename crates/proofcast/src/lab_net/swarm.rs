@@ -1,4 +1,4 @@
-//! `proofcast lab swarm`, `proofcast lab source` and `proofcast lab check`
+//! `proofcast lab swarm`, `proofcast lab source`, `proofcast lab list-bans` and `proofcast lab check`
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use proofcast_lab::net::swarm::{self, DeclaredFault, SwarmOptions};
+use proofcast_lab::net::swarm::{self, BanList, DeclaredFault, SwarmOptions};
 use proofcast_lab::plan::Plan;
 use proofcast_node::config::ConfigFile;
 use proofcast_node::key_file::{KeyKind, load_key};
@@ -33,7 +33,7 @@ pub struct SwarmArguments {
     /// The group of that team, if the config has several
     #[arg(long, value_name = "NAME", requires = "team")]
     group: Option<String>,
-    /// The splitter.toml, for --team
+    /// The splitter.toml, for --team and for the splitters that the link omits
     #[arg(long, value_name = "FILE", requires = "team")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -65,9 +65,22 @@ pub struct CheckArguments {
     /// The splitter.toml, to check the bans and proofs in its store
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// The output of `lab list-bans`, which spares each team's check the store's whole ban log
+    #[arg(long, value_name = "FILE", requires = "config")]
+    ban_list: Option<PathBuf>,
     /// Write the report as JSON, and as HTML beside it
     #[arg(long, value_name = "FILE.json")]
     report: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct ListBansArguments {
+    /// The splitter.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -89,7 +102,10 @@ pub async fn run_swarm(arguments: SwarmArguments) -> anyhow::Result<()> {
         arguments.group.as_deref(),
         &link,
     )?;
+    let config = arguments.config.as_deref().map(ConfigFile::load);
+    let groups = config.transpose()?.map(|config| config.groups);
     let options = SwarmOptions {
+        configured_splitters: groups.unwrap_or_default().into_values().flatten().collect(),
         placement,
         group,
         link,
@@ -126,9 +142,15 @@ pub async fn check_histories(arguments: CheckArguments) -> anyhow::Result<()> {
         &arguments.histories,
         &arguments.fault,
         config.as_ref(),
+        (arguments.ban_list.as_deref().map(BanList::read_file)).transpose()?,
     )
     .await?;
     publish_report(&report, arguments.report.as_deref())
+}
+
+pub fn list_bans(arguments: ListBansArguments) -> anyhow::Result<()> {
+    let mut store = ConfigFile::load(&arguments.config)?.open_store()?;
+    BanList::read_store(&mut *store)?.write_file(&arguments.output)
 }
 
 fn parse_shard(text: &str) -> anyhow::Result<(usize, usize)> {

@@ -28,7 +28,7 @@ use tokio::time::sleep;
 
 pub use report::{Failover, LoadCounts, LoadReport, Percentiles};
 
-use super::system::{Workers, reserve_descriptors, resolve_link};
+use super::system::{Workers, reserve_descriptors, resolve_splitters};
 use super::{Placement, TicketIssuer, usage};
 use crate::sync::lock_mutex;
 use identities::IdentityPool;
@@ -88,7 +88,7 @@ pub async fn run_load(
         first_viewer_number,
         ..
     } = options;
-    let splitters = resolve_link(&options.link).await?;
+    let splitters = resolve_splitters(&options.link.splitters).await?;
     let viewers_per_socket = match select_source_ip(&splitters, 0).is_loopback() {
         true => VIEWERS_PER_LOOPBACK_SOCKET,
         false => 1,

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use foldhash::HashSet;
 use proofcast_node::network::Transmit;
 use proofcast_proto::{ChunkNumber, PeerId, Time};
 
@@ -43,7 +44,7 @@ pub struct LinkState {
 /// Servers that the lab does not run. They keep no history, so each peer counts what they send to it.
 #[derive(Default)]
 pub struct ExternalServers {
-    pub splitters: Vec<SocketAddr>,
+    pub splitters: Arc<HashSet<SocketAddr>>,
     pub cache: Option<SocketAddr>,
 }
 

@@ -213,7 +213,7 @@ fn packets_of_an_external_splitter_count_as_host_traffic_even_if_lost() {
     let link = create_fixture("loss_ratio = 0.9").peers[0].link.clone();
     let [splitter, teammate] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let mut state = link.lock_state();
-    state.external_servers.splitters = vec![splitter];
+    state.external_servers.splitters = Arc::new([splitter].into_iter().collect());
     for source in [splitter, teammate] {
         state.receive_datagram(Time::ZERO, source, 1_000);
         state.transmit_segment(Time::ZERO, crate::scenario::Direction::Downlink, source, 50);

@@ -1,19 +1,27 @@
 //! The identities with which a swarm joins a real broadcast.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::SystemTime;
 
+use foldhash::{HashMap, HashSet};
 use proofcast_proto::wire::encode_message;
 use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_viewer::ViewerConfig;
 
 use crate::attack::PeerRole;
+use crate::net::peer::list_known_generations;
 use crate::net::shaping::Cache;
 use crate::net::{GroupChoice, Placement, TicketIssuer};
 use crate::plan::Plan;
 
 pub struct Broadcast {
-    pub splitters: Vec<SocketAddr>,
+    /// Those of the stream link, with which a viewer starts.
+    pub(super) splitters: Vec<SocketAddr>,
+    /// Every splitter whose traffic and blocks are recorded.
+    pub all_splitters: Arc<HashSet<SocketAddr>>,
+    /// By peer index and generation.
+    pub(super) identities: HashMap<(usize, u32), SecretKey>,
     pub cache: Option<Cache>,
     pub(super) stream_start: SystemTime,
     pub(super) placement: Placement,
@@ -41,9 +49,30 @@ impl Broadcast {
         config
     }
 
+    /// Derives the identities that [`list_known_generations`] names. Each takes as many attempts
+    /// as the region has teams, which during the run would delay the other viewers of its thread.
+    pub(super) fn prepare_identities(&mut self, plan: &Plan, thread_count: usize) {
+        let keys = Vec::from_iter((0..plan.peers.len()).flat_map(|index| {
+            list_known_generations(plan, index).map(move |generation| (index, generation))
+        }));
+        let create_entry = |key: &(usize, u32)| (*key, self.create_identity(plan, key.0, key.1));
+        self.identities = std::thread::scope(|scope| {
+            let threads = Vec::from_iter(
+                (keys.chunks(keys.len().div_ceil(thread_count).max(1)))
+                    .map(|keys| scope.spawn(|| Vec::from_iter(keys.iter().map(create_entry)))),
+            );
+            (threads.into_iter())
+                .flat_map(|thread| thread.join().expect("`create_identity` does not panic"))
+                .collect()
+        });
+    }
+
     /// Every shard derives the same key. It depends on the start time, because the bans of an earlier
     /// run remain, and a monitor's depends on the root key, because its credential is real.
     pub fn create_identity(&self, plan: &Plan, peer_index: usize, generation: u32) -> SecretKey {
+        if let Some(identity) = self.identities.get(&(peer_index, generation)) {
+            return identity.clone();
+        }
         let secret = self.get_issuer(plan, peer_index).map(SecretKey::to_bytes);
         let mut hasher = blake3::Hasher::new_derive_key("proofcast lab swarm identity");
         let mut seeds = hasher
@@ -87,6 +116,8 @@ mod tests {
         let plan = Plan::new(Scenario::parse(text).unwrap());
         let broadcast = Broadcast {
             splitters: Vec::new(),
+            all_splitters: Arc::default(),
+            identities: HashMap::default(),
             cache: None,
             stream_start: SystemTime::UNIX_EPOCH,
             placement: Placement::UNKNOWN,

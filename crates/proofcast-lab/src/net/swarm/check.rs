@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use proofcast_node::config::ConfigFile;
 use proofcast_proto::{PublicKey, Time};
-use proofcast_store::{BAN_PAGE_SIZE, Store};
+use proofcast_store::Store;
 
-use super::{FORMAT_VERSION, hash_scenario};
+use super::{BanList, FORMAT_VERSION, hash_scenario};
 use crate::history::{Event, Record};
 use crate::net::clock::convert_wall_time;
 use crate::net::history_file::{Entry, Header, MergedHistory, Writer, read_entry};
@@ -40,12 +40,14 @@ pub struct DeclaredFault {
     pub started_at: SystemTime,
 }
 
-/// `config` gives access to the store, whose bans and proofs complete the history.
+/// `config` gives access to the store, whose bans and proofs complete the history. With a
+/// `ban_list`, only the proofs are read from it.
 pub async fn check_histories(
     mut scenario: Scenario,
     paths: &[PathBuf],
     faults: &[DeclaredFault],
     config: Option<&ConfigFile>,
+    ban_list: Option<BanList>,
 ) -> anyhow::Result<Report> {
     let mut history = MergedHistory::default();
     let unmeasured = [
@@ -116,8 +118,11 @@ pub async fn check_histories(
             config.stream.root_key() == stream.root_key(),
             "the config and the histories are for different streams"
         );
-        let bans = read_bans(&mut *config.open_store()?, &plan, &peer_ids, stream_start)?;
-        history.records.extend(bans);
+        let store = &mut *config.open_store()?;
+        let list = ban_list.map_or_else(|| BanList::read_store(store), Ok)?;
+        let bans = read_bans(store, &list, &plan, &peer_ids, stream_start)?;
+        let listing = create_listing(&list, &plan, &history.records);
+        history.records.extend(bans.into_iter().chain([listing]));
     }
     let mut report = history.create_report(&plan);
     report
@@ -222,32 +227,22 @@ fn check_shards(headers: &[Header]) -> anyhow::Result<proofcast_proto::StreamId>
     }
 }
 
-/// Returns the bans of `peer_ids`, each at the time that its splitter gave it, and the store's listing.
+/// Returns the bans of `peer_ids`, each at the time that its splitter gave it.
 /// The other teams of a broadcast have most of its bans, and their own checks read those proofs.
 fn read_bans(
     store: &mut dyn Store,
+    list: &BanList,
     plan: &Plan,
     peer_ids: &BTreeSet<PublicKey>,
     stream_start: SystemTime,
 ) -> anyhow::Result<Vec<Record>> {
-    let (mut own_bans, mut banned_peers) = (Vec::new(), Vec::new());
-    for start_index in (0..store.count_bans()?).step_by(BAN_PAGE_SIZE) {
-        for entry in store.read_log(start_index, BAN_PAGE_SIZE)? {
-            let peer_id = PublicKey(entry.key.peer_id);
-            // The store rounds down, which could put a ban before a join that preceded it.
-            let at = convert_wall_time(
-                SystemTime::UNIX_EPOCH
-                    + Duration::from_millis(entry.key.banned_at_unix_ms.saturating_add(1)),
-                stream_start,
-            );
-            if peer_ids.contains(&peer_id) && (Time::ZERO..plan.end_at).contains(&at) {
-                own_bans.push((at, peer_id));
-            }
-            banned_peers.push(peer_id);
-        }
-    }
+    let own_bans = Vec::from_iter(peer_ids.iter().flat_map(|peer_id| {
+        (list.list_times(peer_id))
+            .map(|time| (convert_wall_time(time, stream_start), *peer_id))
+            .filter(|(at, _)| (Time::ZERO..plan.end_at).contains(at))
+    }));
     let own_ids = Vec::from_iter(own_bans.iter().map(|(_, peer_id)| peer_id.0));
-    let mut records: Vec<_> = (own_bans.into_iter().zip(store.get_proofs(&own_ids)?))
+    let records = (own_bans.into_iter().zip(store.get_proofs(&own_ids)?))
         .map(|((at, peer_id), proof)| Record {
             at,
             node: Node::Host(0),
@@ -257,10 +252,21 @@ fn read_bans(
             },
         })
         .collect();
-    records.push(Record {
+    Ok(records)
+}
+
+/// Returns the store's listing, without the identities for which `records` have no confirmed ban.
+fn create_listing(list: &BanList, plan: &Plan, records: &[Record]) -> Record {
+    let confirmed_peers = records.iter().filter_map(|record| match record.event {
+        Event::BanConfirmed { peer_id } => Some(peer_id),
+        _ => None,
+    });
+    let banned_peers = confirmed_peers
+        .filter(|peer_id| list.list_times(peer_id).next().is_some())
+        .collect();
+    Record {
         at: plan.end_at,
         node: Node::Host(0),
         event: Event::StoreListed { banned_peers },
-    });
-    Ok(records)
+    }
 }

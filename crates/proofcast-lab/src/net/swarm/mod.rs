@@ -3,6 +3,7 @@
 //! Every process derives the same plan from the same scenario, and counts from the same wall-clock
 //! instant. So they need no connection to each other, and their histories are merged afterwards.
 
+mod ban_list;
 mod broadcast;
 mod check;
 mod source;
@@ -19,6 +20,7 @@ use proofcast_proto::{SecretKey, SharedResults, StreamLink};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+pub use ban_list::BanList;
 pub(super) use broadcast::Broadcast;
 pub use check::{DeclaredFault, check_histories};
 pub use source::run_source;
@@ -27,7 +29,7 @@ use super::clock::StreamClock;
 use super::history_file::{Entry, Header, HistoryWriter, Writer};
 use super::peer::PeerContext;
 use super::shaping::{Cache, DirectTransport};
-use super::system::{Workers, reserve_descriptors, resolve_link};
+use super::system::{Workers, reserve_descriptors, resolve_splitters};
 use super::usage::{get_cpu_time, read_peak_memory_mib};
 use super::{GroupChoice, Placement, TicketIssuer};
 use crate::attack::{BehaviorKind, SenderAuth};
@@ -42,6 +44,8 @@ const FORMAT_VERSION: u8 = 5;
 
 pub struct SwarmOptions<'a> {
     pub link: StreamLink,
+    /// The `HOST:PORT` of the config's splitters, which may be more than `link` can list.
+    pub configured_splitters: Vec<String>,
     pub stream_start: SystemTime,
     pub history_path: &'a Path,
     /// This process runs the peers whose index is `shard_index` modulo `shard_count`.
@@ -74,12 +78,14 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
             .is_none_or(|key| key.public_key() == stream.root_key()),
         "the root key and the stream link are for different streams"
     );
-    let mut splitters = resolve_link(&options.link).await?;
+    let mut splitters = resolve_splitters(&options.link.splitters).await?;
     splitters.retain(|address| address.is_ipv4());
     ensure!(
         !splitters.is_empty(),
         "the link model needs a splitter with an IPv4 address"
     );
+    let mut all_splitters = resolve_splitters(&options.configured_splitters).await?;
+    all_splitters.extend(&splitters);
     let cache = match &options.link.cdn_url {
         Some(url) if scenario.deployment.cdn_delay_ms.is_some() && !url.is_https() => {
             Some(Cache::resolve_url(url).await?)
@@ -120,8 +126,10 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
             .into_iter()
             .map(Entry::Unsupported),
     );
-    let broadcast = Broadcast {
+    let mut broadcast = Broadcast {
         splitters,
+        all_splitters: Arc::new(all_splitters.into_iter().collect()),
+        identities: Default::default(),
         cache,
         stream_start,
         placement: options.placement,
@@ -130,6 +138,7 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
         root_key: options.root_key,
         ticket_issuer: options.ticket_issuer,
     };
+    broadcast.prepare_identities(&plan, options.thread_count);
     plan.replace_identities(
         stream,
         (0..plan.peers.len())
