@@ -21,6 +21,9 @@ STANDBY_DELAY_S = 3
 # After the run, the last bans reach the store.
 SETTLING_TIME_S = 3
 
+# Saves a swarm a tenth of its CPU, for a seventh more memory.
+HUGE_PAGE_SETTING = "MIMALLOC_ALLOW_THP=2"
+
 BAN_LIST_NAME = "ban_list"
 
 # A store host reads 200,000 bans in a few seconds.
@@ -138,6 +141,7 @@ class Host:
         for team in self.teams:
             self.start_process(
                 team.name,
+                *("env", HUGE_PAGE_SETTING),
                 *(self.program, "lab", "swarm", self.site / "stream.link"),
                 *self.list_team_arguments(team),
                 *(f"--group={team.group}", f"--team={team.index}", f"--start-at={self.start_at}"),

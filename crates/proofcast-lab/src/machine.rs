@@ -41,6 +41,14 @@ impl PeerMachine {
         }
     }
 
+    /// The honest state machine, which an attacker has too.
+    pub fn viewer(&self) -> &Viewer {
+        match self {
+            Self::Honest(viewer) => viewer,
+            Self::Hostile(attacker) => attacker.viewer(),
+        }
+    }
+
     pub fn as_dyn(&self) -> &dyn GatedViewer {
         match self {
             Self::Honest(viewer) => &**viewer,

@@ -1,9 +1,12 @@
 //! Hooks with which attack rehearsals and tests alter an honest viewer's traffic in flight.
 
+mod working_set;
+
 use crate::messages::Submission;
 use bytes::Bytes;
 use proofcast_proto::wire::Notice;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use proofcast_proto::wire::{Message, Origin, RosterEntry};
 use proofcast_proto::{ConnectionId, DatagramOutcome, Epoch, Slot, Time, VerifiedEpoch};
@@ -11,6 +14,7 @@ use proofcast_proto::{ConnectionId, DatagramOutcome, Epoch, Slot, Time, Verified
 use crate::api::ViewerConfig;
 pub use crate::messages::Recipient;
 use crate::viewer::Viewer;
+pub use working_set::{WorkingSet, get_address_range};
 
 /// The steps of `poll_transmit` and `handle_datagram`, and the state that an attack needs.
 pub trait ViewerHooks {
@@ -76,6 +80,12 @@ pub trait ViewerHooks {
 
     /// Returns the roster entry in `slot`.
     fn get_teammate(&self, slot: Slot) -> Option<&RosterEntry>;
+
+    /// Adds what the next wakeup will probably read.
+    fn add_working_set(&self, set: &mut WorkingSet);
+
+    /// Returns the memory that the burst's datagram after the next `distance` will read.
+    fn get_recipient_range(&self, distance: usize) -> Option<Range<usize>>;
 
     /// Returns the teammates in slot order.
     fn list_teammates(&self) -> impl Iterator<Item = (Slot, &RosterEntry)> {
@@ -170,6 +180,19 @@ impl ViewerHooks for Viewer {
 
     fn get_teammate(&self, slot: Slot) -> Option<&RosterEntry> {
         Some(self.peers().get_peer(slot)?.entry())
+    }
+
+    fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add_value(self);
+        self.peers().add_working_set(set);
+        self.media().blocks().add_working_set(set);
+        self.media().requests().add_working_set(set);
+        self.media().relay().add_working_set(set);
+    }
+
+    fn get_recipient_range(&self, distance: usize) -> Option<Range<usize>> {
+        let slot = self.media().relay().peek_recipient(distance)?;
+        self.peers().get_peer_range(slot)
     }
 }
 

@@ -98,6 +98,10 @@ impl Attacker {
         }
     }
 
+    pub fn viewer(&self) -> &Viewer {
+        &self.context.viewer
+    }
+
     /// Crashes and joins again with the same identity, keeping the captures and message counts.
     /// The runner must drop the open connections, because their numbers are used again.
     pub fn restart(&mut self, now: Time) {

@@ -7,6 +7,7 @@ use proofcast_proto::{
     BlockId, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PeerId, RenditionIndex, Time,
 };
 use proofcast_viewer::ViewerEvent;
+use proofcast_viewer::lab::WorkingSet;
 
 use super::{Event, Latency, Record};
 use crate::plan::{Node, Plan};
@@ -122,6 +123,14 @@ impl<'a> ViewerRecorder<'a> {
                 },
             );
         }
+    }
+
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        for times in self.blocks.iter().rev().take(3) {
+            set.add_value(times);
+            set.add_value(&*times.verified_at);
+        }
+        (self.latencies.last().into_iter()).for_each(|latency| set.add_value(latency));
     }
 
     /// Returns the records since the last call.

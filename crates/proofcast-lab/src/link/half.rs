@@ -139,6 +139,10 @@ impl LinkHalf {
         None
     }
 
+    pub fn has_faults(&self) -> bool {
+        !self.faults.is_empty()
+    }
+
     /// Changes the rate for the packets that are not queued yet.
     pub fn set_rate(&mut self, rate_kbps: f64) {
         self.micros_per_byte = 8000.0 / rate_kbps;

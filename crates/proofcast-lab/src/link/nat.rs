@@ -93,6 +93,15 @@ impl Nat {
         })
     }
 
+    /// Reads the permissions of `remotes` in a loop that is short enough for their cache misses to overlap.
+    pub fn prefetch_permissions(&self, remotes: impl Iterator<Item = SocketAddr>) {
+        if !self.permissions.is_empty() {
+            for key in remotes.filter_map(|remote| self.get_permission_key(remote)) {
+                std::hint::black_box(self.permissions.contains_key(&key));
+            }
+        }
+    }
+
     /// Returns `None` for IPv6, which the emulated network does not route.
     fn get_permission_key(&self, remote: SocketAddr) -> Option<SocketAddrV4> {
         let SocketAddr::V4(mut key) = remote else {

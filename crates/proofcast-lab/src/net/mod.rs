@@ -9,6 +9,7 @@ mod machines;
 mod peer;
 mod peer_protocol;
 mod placement;
+mod prefetch;
 mod shaping;
 pub mod swarm;
 mod system;

@@ -8,12 +8,14 @@ use proofcast_node::Clock;
 use proofcast_node::viewer::{DriverOptions, ViewerDriver};
 use proofcast_proto::Time;
 use proofcast_proto::wire::Refusal;
+use proofcast_viewer::lab::get_address_range;
 use proofcast_viewer::{ViewerConfig, ViewerEvent, ViewerProtocol};
 use tokio::sync::mpsc;
 
 use super::clock::StreamClock;
 use super::history_file::{Entry, HistoryWriter};
 use super::peer_protocol::PeerProtocol;
+use super::prefetch::prefetch_range;
 use super::shaping::{AccessLink, CacheProxy, ExternalServers, ShapedNetwork, Transport};
 use super::swarm::{Broadcast, create_shared_source};
 use super::throttle::Throttle;
@@ -220,6 +222,7 @@ impl<'a, T: Transport> Peer<'a, T> {
 
     async fn run_session(&mut self, driver: &mut Driver<'a, T>) -> Exit {
         let (clock, end_at) = (self.context.clock, self.context.plan.end_at);
+        let (link, driver_range) = (self.network.link.clone(), get_address_range(driver));
         let session = async {
             loop {
                 let receive_ban = async {
@@ -246,7 +249,15 @@ impl<'a, T: Transport> Peer<'a, T> {
                 }
             }
         };
-        self.throttle.run_future(session).await
+        let mut session = std::pin::pin!(session);
+        let session_range = get_address_range(&*session);
+        let prefetching_session = std::future::poll_fn(|context| {
+            prefetch_range(session_range.clone());
+            prefetch_range(driver_range.clone());
+            link.prefetch_state();
+            session.as_mut().poll(context)
+        });
+        self.throttle.run_future(prefetching_session).await
     }
 
     async fn end_session(&self, mut driver: Driver<'a, T>, exit: Exit) -> PeerProtocol<'a> {

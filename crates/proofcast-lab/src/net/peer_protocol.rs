@@ -7,15 +7,20 @@ use bytes::Bytes;
 use proofcast_proto::wire::{Datagram, Origin};
 use proofcast_proto::{ConnectionId, ContentKind, DatagramOutcome, PeerId, RenditionIndex, Time};
 use proofcast_splitter::SplitterEvent;
+use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{ControlEvent, FetchId, ViewerEvent, ViewerProtocol, ViewerStatus};
 
 use super::history_file::Entry;
 use super::joins::PendingJoins;
 use super::peer::PeerContext;
+use super::prefetch::prefetch_range;
 use super::shaping::{AccessLink, Annotation};
 use crate::history::{Event, ViewerRecorder};
 use crate::machine::PeerMachine;
 use crate::plan::Node;
+
+/// So many datagrams take longer to seal than a cache miss.
+const PREFETCH_DISTANCE: usize = 1;
 
 pub struct PeerProtocol<'a> {
     pub context: &'a PeerContext,
@@ -157,6 +162,11 @@ impl ViewerProtocol for PeerProtocol<'_> {
 
     fn handle_timeout(&mut self, now: Time) {
         self.machine.as_dyn_mut().handle_timeout(now);
+        let set = &mut self.link.lock_state().working_set;
+        set.clear();
+        set.add_value(self);
+        self.machine.viewer().add_working_set(set);
+        (self.recorder.iter()).for_each(|recorder| recorder.add_working_set(set));
     }
 
     fn leave(&mut self, now: Time) {
@@ -169,6 +179,12 @@ impl ViewerProtocol for PeerProtocol<'_> {
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
         let destination = self.machine.as_dyn_mut().poll_transmit(now, datagram)?;
+        (self
+            .machine
+            .viewer()
+            .get_recipient_range(PREFETCH_DISTANCE)
+            .into_iter())
+        .for_each(prefetch_range);
         if let PeerMachine::Hostile(attacker) = &self.machine
             && self.context.broadcast.is_none()
         {

@@ -19,12 +19,28 @@ const DENSITY_FACTOR: i64 = 4;
 /// Samples expire whenever one of this level is added, which is once in 256 packets.
 const EXPIRY_LEVEL: u8 = 8;
 
+/// With 4 kB, about one new sample in 20 needs the search.
+const FILTER_WORD_COUNT: usize = 512;
+
+/// The filter is rebuilt after this many new samples.
+const MAX_INSERTION_COUNT: usize = 1_024;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PayloadSamples {
     /// Oldest first.
     samples: Vec<Sample>,
     /// The index after the last outage, in which an unknown count of packets is missing.
     outage_index: Option<i64>,
+    #[serde(skip)]
+    filter: SampleFilter,
+}
+
+/// A Bloom filter with one hash, which spares most new samples the search of a thousand others.
+#[derive(Clone, Debug, Default)]
+struct SampleFilter {
+    /// Empty until the next sample rebuilds it. It may also contain removed samples.
+    words: Vec<u64>,
+    insertion_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,8 +59,10 @@ impl PayloadSamples {
             return;
         }
         let fingerprint = Fingerprint::new(packet);
-        if let Some(earlier) =
-            (self.samples.iter_mut()).find(|other| other.fingerprint == fingerprint)
+        self.filter.rebuild_if_stale(&self.samples);
+        if self.filter.insert_fingerprint(fingerprint)
+            && let Some(earlier) =
+                (self.samples.iter_mut()).find(|other| other.fingerprint == fingerprint)
         {
             earlier.index = None;
             return;
@@ -80,6 +98,7 @@ impl PayloadSamples {
 
     /// Adds the samples of `other` in `indices`, as the newest ones.
     pub fn extend_samples(&mut self, other: &Self, indices: Range<i64>) {
+        self.filter = SampleFilter::default();
         let known: HashSet<_> = self
             .samples
             .iter()
@@ -93,6 +112,7 @@ impl PayloadSamples {
 
     pub fn summarize(&self, end_index: i64) -> Self {
         let mut summary = self.clone();
+        summary.filter = SampleFilter::default();
         summary.remove_samples(end_index, SUMMARY_DENSITY);
         summary
     }
@@ -130,5 +150,36 @@ impl PayloadSamples {
             is_retained(sample.level, end_index - index, density * DENSITY_FACTOR)
         });
         self.samples.reverse();
+    }
+}
+
+impl SampleFilter {
+    fn rebuild_if_stale(&mut self, samples: &[Sample]) {
+        if self.words.is_empty() || self.insertion_count >= MAX_INSERTION_COUNT {
+            self.words = vec![0; FILTER_WORD_COUNT];
+            for sample in samples {
+                self.insert_fingerprint(sample.fingerprint);
+            }
+            self.insertion_count = 0;
+        }
+    }
+
+    /// Returns whether a sample may have had `fingerprint` before.
+    fn insert_fingerprint(&mut self, fingerprint: Fingerprint) -> bool {
+        // The low bits give the level, so those of old samples are zero.
+        let hash = (fingerprint.as_u64() >> 32) as usize;
+        let (word, bit) = (
+            &mut self.words[hash / 64 % FILTER_WORD_COUNT],
+            1 << (hash % 64),
+        );
+        self.insertion_count += 1;
+        std::mem::replace(word, *word | bit) & bit != 0
+    }
+}
+
+/// The filter does not change any result.
+impl PartialEq for SampleFilter {
+    fn eq(&self, _other: &Self) -> bool {
+        true
     }
 }

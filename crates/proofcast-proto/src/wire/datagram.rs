@@ -112,6 +112,21 @@ impl Slice {
 }
 
 impl<'a> Datagram<'a> {
+    /// Returns the unauthenticated sender of a teammate's datagram that starts with `head`, and the
+    /// number of the content that it relays.
+    #[cfg(feature = "lab")]
+    pub fn peek_relay_header(head: &[u8]) -> Option<(Slot, Option<ChunkNumber>)> {
+        let ([type_byte, slot @ ..], rest) = head.split_first_chunk::<3>()?;
+        let signature_end = match type_byte >> 1 & 7 {
+            0 | 1 => Some(size_of::<Signature>()),
+            2 => Some(size_of::<Slot>() + size_of::<Signature>()),
+            _ => None,
+        };
+        let number = signature_end.and_then(|offset| rest.get(offset..)?.first_chunk());
+        let number = number.map(|bytes| ChunkNumber(u64::from_be_bytes(*bytes)));
+        (type_byte >> 4 == 1).then_some((Slot(u16::from_be_bytes(*slot)), number))
+    }
+
     pub fn parse(stream: StreamId, bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (body, tag) = bytes
             .split_last_chunk()

@@ -447,5 +447,24 @@ impl Block {
     }
 }
 
+#[cfg(feature = "lab")]
+impl BlockBuffer {
+    pub fn add_working_set(&self, set: &mut crate::lab::WorkingSet) {
+        /// Most chunks arrive before this many later blocks are expected.
+        const OPEN_BLOCK_COUNT: usize = 5;
+        self.blocks
+            .keys()
+            .step_by(4)
+            .for_each(|id| set.add_value(id));
+        (self.blocks.values().take(1)).for_each(|block| set.add_value(&block.sealed_at));
+        for (id, block) in self.blocks.iter().rev().take(OPEN_BLOCK_COUNT) {
+            set.add_value(block);
+            if block.manifest.is_some() {
+                set.add_block(*id, &block.chunks, &block.media);
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests;

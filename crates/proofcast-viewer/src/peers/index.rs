@@ -79,3 +79,16 @@ impl PeerIndex {
         }
     }
 }
+
+#[cfg(feature = "lab")]
+impl super::PeerTable {
+    pub fn add_working_set(&self, set: &mut crate::lab::WorkingSet) {
+        set.set_peers(&self.peers);
+        set.add_value(self.index.neighbors());
+        set.add_value(self.index.neighbor_slots());
+    }
+
+    pub fn get_peer_range(&self, slot: Slot) -> Option<std::ops::Range<usize>> {
+        (self.peers.get(usize::from(slot.0))).map(crate::lab::get_address_range)
+    }
+}

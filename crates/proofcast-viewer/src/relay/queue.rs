@@ -79,3 +79,19 @@ impl MediaQueue {
         Some((burst.recipients.pop()?, burst.message.clone()))
     }
 }
+
+#[cfg(feature = "lab")]
+impl super::RelayService {
+    pub fn add_working_set(&self, set: &mut crate::lab::WorkingSet) {
+        (self.signatures.keys().take(1)).for_each(|key| set.add_value(key));
+        if let Some(burst) = self.queue.bursts.front() {
+            set.add_value(burst);
+        }
+    }
+
+    /// Returns the recipient of the current burst's datagram after the next `distance`.
+    pub fn peek_recipient(&self, distance: usize) -> Option<Slot> {
+        let recipients = &self.queue.bursts.front()?.recipients;
+        recipients.iter().rev().nth(distance).copied()
+    }
+}

@@ -271,3 +271,11 @@ impl SourceRecord {
             .unwrap_or((round_trip + SOURCE_DELAY, SOURCE_DELAY / 2))
     }
 }
+
+#[cfg(feature = "lab")]
+impl super::RequestScheduler {
+    pub fn add_working_set(&self, set: &mut crate::lab::WorkingSet) {
+        set.add_value(&self.sources.sources[..]);
+        set.add_value(&self.sources.records[..]);
+    }
+}

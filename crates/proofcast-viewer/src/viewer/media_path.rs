@@ -8,6 +8,11 @@ use crate::api::MediaPath;
 use crate::session::SplitterPaths;
 
 impl Viewer {
+    #[cfg(feature = "lab")]
+    pub(crate) fn media(&self) -> &crate::pipeline::MediaPipeline {
+        &self.media
+    }
+
     pub(super) fn count_media_connections(&self, now: Time) -> usize {
         let requests = self.media.requests();
         match self.session.paths() {

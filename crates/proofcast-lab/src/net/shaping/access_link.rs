@@ -1,5 +1,6 @@
 //! One node's link model, shared by its UDP socket and its connections.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
@@ -8,11 +9,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use foldhash::HashSet;
 use proofcast_node::network::Transmit;
 use proofcast_proto::{ChunkNumber, PeerId, Time};
+use proofcast_viewer::lab::WorkingSet;
 
 use super::{Packet, PacketHeader, create_packet};
 use crate::history::{Event, Record, Traffic};
 use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
 use crate::net::clock::StreamClock;
+use crate::net::prefetch::{prefetch_range, prefetch_value};
 use crate::plan::{Node, Plan};
 use crate::scenario::{Direction, FaultKind};
 use crate::sync::lock_mutex;
@@ -31,6 +34,8 @@ pub struct LinkState {
     pub delivered_forgery: Option<(PeerId, ChunkNumber)>,
     /// At each of these times every open connection goes silent without being closed.
     pub connection_loss_times: Vec<Time>,
+    /// That of the node's viewer, as of its last tick.
+    pub working_set: WorkingSet,
     plan: Arc<Plan>,
     node: Node,
     pub link: Link,
@@ -68,6 +73,7 @@ impl AccessLink {
             delivered_forgery: None,
 
             connection_loss_times: rebindings.map(|fault| fault.interval.start).collect(),
+            working_set: WorkingSet::default(),
             plan: plan.clone(),
             node,
             link: Link::new(plan, node),
@@ -81,6 +87,13 @@ impl AccessLink {
             mtu_bytes: get_link_class(plan, node).mtu_bytes,
             state: Arc::new(Mutex::new(state)),
         }
+    }
+
+    pub fn prefetch_state(&self) {
+        prefetch_value(&*self.state);
+        let state = self.lock_state();
+        prefetch_value(state.working_set.ranges());
+        (state.working_set.ranges().iter().cloned()).for_each(prefetch_range);
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, LinkState> {
@@ -186,7 +199,7 @@ impl LinkState {
             spoofed_source,
             forgery,
         } = self.annotations.pop_front().unwrap_or_default();
-        let (destination, mut payload) = (transmit.destination, transmit.payload.clone());
+        let (destination, mut payload) = (transmit.destination, Cow::from(&transmit.payload));
         let Some(source) =
             spoofed_source.or_else(|| self.link.nat.translate_outbound(now, destination))
         else {
@@ -196,7 +209,10 @@ impl LinkState {
             return;
         }
         let size = payload.len() + UDP_HEADER_SIZE;
-        let copy_count = self.link.uplink.corrupt_datagram(now, &mut payload);
+        let copy_count = match self.link.uplink.has_faults() {
+            true => self.link.uplink.corrupt_datagram(now, payload.to_mut()),
+            false => 1,
+        };
         for _ in 0..copy_count {
             self.traffic.sent_datagram_bytes += self.link.uplink.get_wire_size(size) as u64;
             if let Some(transit_at) =

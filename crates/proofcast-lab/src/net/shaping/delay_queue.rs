@@ -40,6 +40,11 @@ impl<T> DelayQueue<T> {
         self.entries.peek().map(|Reverse(entry)| entry.key.0)
     }
 
+    /// Yields up to `count` items in no order, most of which are among the earliest.
+    pub fn list_first_items(&self, count: usize) -> impl Iterator<Item = (Time, &T)> {
+        (self.entries.iter().take(count)).map(|Reverse(entry)| (entry.key.0, &entry.item))
+    }
+
     pub fn pop_due_item(&mut self, now: Time) -> Option<(Time, T)> {
         let entry = self
             .entries

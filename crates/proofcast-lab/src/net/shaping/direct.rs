@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
 use std::task::{Poll, Waker};
 
+use arrayvec::ArrayVec;
 use foldhash::HashMap;
 use proofcast_node::network::{
     BATCH_SIZE, DatagramSocket, Network, SystemNetwork, SystemSocket, Transmit,
@@ -19,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::{DelayQueue, Packet, PacketHeader, PacketSocket, Transport, create_packet, wait_until};
 use crate::net::clock::StreamClock;
+use crate::net::prefetch::prefetch_for_write;
 use crate::sync::lock_mutex;
 
 /// As many as a viewer's socket buffer holds.
@@ -45,20 +47,20 @@ pub struct DirectSocket {
     /// Bounded by the uplink's queue, which every packet has passed.
     outbound: mpsc::UnboundedSender<Vec<Packet>>,
     mailbox: Arc<Mailbox>,
-    /// Exchanged with the mailbox's list, so that neither is allocated again.
-    spare_packets: Vec<Packet>,
     /// The real port stands for the NAT's latest mapping, so the NAT filters but does not translate.
     mapped_address: Option<SocketAddr>,
 }
 
-/// A sender on another thread touches one cache line of it.
+/// A sender prefetches all of it.
 #[derive(Default)]
 #[repr(align(64))]
 struct Mailbox(Mutex<MailboxState>);
 
 #[derive(Default)]
 struct MailboxState {
-    packets: Vec<Packet>,
+    /// Most ticks have no more packets, and a list on the heap would cost each sender another cache miss.
+    packets: ArrayVec<Packet, 17>,
+    later_packets: Vec<Packet>,
     /// Set while the reader waits for a packet.
     waker: Option<Waker>,
 }
@@ -117,7 +119,6 @@ impl Transport for DirectTransport {
             port,
             outbound,
             mailbox,
-            spare_packets: Vec::new(),
             mapped_address: None,
         })
     }
@@ -142,12 +143,16 @@ impl PacketSocket for DirectSocket {
             .mailboxes
             .read()
             .expect("no holder of the lock panics");
-        for mut packet in packets {
+        let recipients = Vec::from_iter(packets.iter().map(|packet| {
+            let destination = packet.header.destination;
+            (mailboxes.get(&destination.port()))
+                .filter(|_| shared.own_ips.contains(&destination.ip()))
+                .inspect(|mailbox| prefetch_for_write(&***mailbox))
+        }));
+        for (mut packet, recipient) in packets.into_iter().zip(recipients) {
             self.mapped_address = Some(packet.header.source);
             let destination = packet.header.destination;
-            if shared.own_ips.contains(&destination.ip())
-                && let Some(mailbox) = mailboxes.get(&destination.port())
-            {
+            if let Some(mailbox) = recipient {
                 // The kernel too sends to a local address from that address.
                 packet.header.source = (destination.ip(), self.port).into();
                 mailbox.push_packet(packet);
@@ -166,11 +171,16 @@ impl PacketSocket for DirectSocket {
     }
 
     fn receive_packets(&mut self, mut handle_packet: impl FnMut(Packet)) -> bool {
-        std::mem::swap(
-            &mut self.spare_packets,
-            &mut lock_mutex(&self.mailbox.0).packets,
-        );
-        for mut packet in self.spare_packets.drain(..) {
+        prefetch_for_write(&*self.mailbox);
+        let (packets, later_packets) = {
+            let mut state = lock_mutex(&self.mailbox.0);
+            (
+                state.packets.take(),
+                std::mem::take(&mut state.later_packets),
+            )
+        };
+        (packets.iter().chain(&later_packets)).for_each(|packet| prefetch_for_write(&**packet));
+        for mut packet in packets.into_iter().chain(later_packets) {
             if let Some(address) = self.mapped_address {
                 packet.header.destination = address;
                 handle_packet(packet);
@@ -207,8 +217,10 @@ impl Drop for DirectSocket {
 impl Mailbox {
     fn push_packet(&self, packet: Packet) {
         let mut state = lock_mutex(&self.0);
-        if state.packets.len() < MAX_UNREAD_PACKET_COUNT {
-            state.packets.push(packet);
+        if let Err(error) = state.packets.try_push(packet)
+            && state.packets.len() + state.later_packets.len() < MAX_UNREAD_PACKET_COUNT
+        {
+            state.later_packets.push(error.element());
         }
         if let Some(waker) = state.waker.take() {
             drop(state);

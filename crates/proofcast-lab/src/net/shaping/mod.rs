@@ -5,6 +5,7 @@ mod cache_proxy;
 mod delay_queue;
 mod direct;
 mod loopback;
+mod packet;
 mod payload;
 mod socket;
 mod stream;
@@ -15,7 +16,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use proofcast_node::network::Network;
-use proofcast_proto::{ChunkNumber, PeerId, Time};
+use proofcast_proto::Time;
 use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -26,7 +27,7 @@ pub use cache_proxy::{Cache, CacheProxy};
 use delay_queue::DelayQueue;
 pub use direct::DirectTransport;
 pub use loopback::{LoopbackTransport, PortReservation};
-use payload::Payload;
+use packet::{Packet, PacketHeader, create_packet, recycle_packets};
 
 #[derive(Clone)]
 pub struct ShapedNetwork<T> {
@@ -63,24 +64,6 @@ pub trait PacketSocket: Send + 'static {
     fn disable_wakeups(&mut self) {}
 }
 
-/// A datagram between the two links of its path. It passes four queues, which move only the pointer.
-pub type Packet = Box<PacketContent>;
-
-pub struct PacketContent {
-    pub header: PacketHeader,
-    pub payload: Payload,
-}
-
-#[derive(serde::Serialize, serde::Deserialize)]
-pub struct PacketHeader {
-    /// When it leaves the sender's uplink and enters the receiver's downlink.
-    pub transit_at: Time,
-    pub source: SocketAddr,
-    pub destination: SocketAddr,
-    /// For the checker only: who forged which chunk in this datagram.
-    pub forgery: Option<Box<(PeerId, ChunkNumber)>>,
-}
-
 impl<T: Transport> Network for ShapedNetwork<T> {
     type Socket = socket::ShapedSocket<T::Socket>;
     type Stream = DuplexStream;
@@ -103,11 +86,6 @@ impl<T: Transport> Network for ShapedNetwork<T> {
     async fn connect_stream(&self, address: SocketAddr) -> io::Result<DuplexStream> {
         stream::connect_stream(self, address).await
     }
-}
-
-fn create_packet(header: PacketHeader, bytes: &[u8]) -> Packet {
-    let payload = Payload::new(bytes);
-    Box::new(PacketContent { header, payload })
 }
 
 /// Without a `deadline`, never returns.

@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 
+use crate::net::prefetch::prefetch_value;
+
 /// These exceed the header and the MAC around a chunk. Other sizes would only share less.
 const HEAD_SIZE: usize = 96;
 const TAIL_SIZE: usize = 16;
@@ -19,14 +21,21 @@ const BODY_COUNT: usize = 2_048;
 /// So many of a body's first bytes select its entry.
 const KEY_SIZE: usize = 32;
 
+/// Keeps a body out of the cache line of its reference count, which other threads write.
+const PADDING: [u8; 56] = [0; _];
+
+/// The references that a thread drops together. Many are to one body, and share one cache miss.
+const RELEASE_BATCH_SIZE: usize = 512;
+
 thread_local! {
+    static RELEASED_BODIES: RefCell<Vec<Arc<[u8]>>> = const { RefCell::new(Vec::new()) };
     /// A direct-mapped table of the bodies that this thread has sent.
     static BODIES: RefCell<Vec<Arc<[u8]>>> = RefCell::new(vec![Arc::default(); BODY_COUNT]);
 }
 
 pub struct Payload {
     length: usize,
-    /// The bytes between the head and the tail. `None` if `ends` holds the whole datagram.
+    /// [`PADDING`], and the bytes between the head and the tail. `None` if `ends` holds the whole datagram.
     body: Option<Arc<[u8]>>,
     ends: [u8; HEAD_SIZE + TAIL_SIZE],
 }
@@ -51,11 +60,33 @@ impl Payload {
         self.length
     }
 
+    /// The first bytes, followed by zeros if the datagram is shorter.
+    pub fn head(&self) -> &[u8] {
+        &self.ends[..HEAD_SIZE]
+    }
+
+    pub fn prefetch_body(&self) {
+        if let Some(body) = &self.body {
+            prefetch_value(&body[PADDING.len()..]);
+        }
+    }
+
+    /// Makes the payload empty.
+    pub fn release_body(&mut self) {
+        self.length = 0;
+        RELEASED_BODIES.with_borrow_mut(|bodies| {
+            bodies.extend(self.body.take());
+            if bodies.len() == RELEASE_BATCH_SIZE {
+                bodies.clear();
+            }
+        });
+    }
+
     pub fn append_to(&self, output: &mut Vec<u8>) {
         match &self.body {
             Some(body) => {
                 output.extend_from_slice(&self.ends[..HEAD_SIZE]);
-                output.extend_from_slice(body);
+                output.extend_from_slice(&body[PADDING.len()..]);
                 output.extend_from_slice(&self.ends[HEAD_SIZE..]);
             }
             None => output.extend_from_slice(&self.ends[..self.length]),
@@ -73,8 +104,8 @@ fn intern_body(body: &[u8]) -> Arc<[u8]> {
     let hash = FixedState::default().hash_one(&body[..body.len().min(KEY_SIZE)]);
     BODIES.with_borrow_mut(|bodies| {
         let entry = &mut bodies[hash as usize % BODY_COUNT];
-        if **entry != *body {
-            *entry = body.into();
+        if entry.get(PADDING.len()..) != Some(body) {
+            *entry = [&PADDING, body].concat().into();
         }
         entry.clone()
     })

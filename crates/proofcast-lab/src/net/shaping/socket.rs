@@ -8,8 +8,9 @@ use std::net::SocketAddr;
 use proofcast_node::network::{BATCH_SIZE, DatagramSocket, Transmit};
 use proofcast_proto::wire::MAX_DATAGRAM_SIZE;
 
-use super::{AccessLink, DelayQueue, Packet, PacketSocket, wait_until};
+use super::{AccessLink, DelayQueue, Packet, PacketSocket, recycle_packets, wait_until};
 use crate::link::UDP_HEADER_SIZE;
+use crate::net::prefetch::{prefetch_range, prefetch_value};
 
 /// More than a gigabit link holds in flight. Beyond it, the kernel's buffer fills and drops.
 const MAX_QUEUED_PACKET_COUNT: usize = 32_768;
@@ -36,6 +37,12 @@ impl<S> ShapedSocket<S> {
 impl<S: PacketSocket> ShapedSocket<S> {
     /// Returns up to [`BATCH_SIZE`] packets that have passed the downlink and the NAT.
     fn take_arrivals(&mut self) -> Vec<Packet> {
+        let now = self.link.clock.now();
+        for queue in [&self.before_downlink, &self.in_downlink] {
+            (queue.list_first_items(2 * BATCH_SIZE))
+                .filter(|(due_at, _)| *due_at <= now)
+                .for_each(|(_, packet)| prefetch_value(&**packet));
+        }
         while self.before_downlink.count_items() + self.in_downlink.count_items()
             < MAX_QUEUED_PACKET_COUNT
             && self.socket.receive_packets(|packet| {
@@ -52,12 +59,27 @@ impl<S: PacketSocket> ShapedSocket<S> {
             }
         }
         let mut packets = Vec::with_capacity(BATCH_SIZE);
-        while packets.len() < BATCH_SIZE
-            && let Some((arrived_at, packet)) = self.in_downlink.pop_due_item(now)
-        {
-            if state.accept_datagram(arrived_at, &packet.header, packet.payload.length()) {
-                packets.push(packet);
+        let mut arrivals = Vec::with_capacity(BATCH_SIZE);
+        // A short batch tells the driver that no packet is left, so the NAT's drops are replaced.
+        while packets.len() < BATCH_SIZE {
+            let due = std::iter::from_fn(|| self.in_downlink.pop_due_item(now));
+            arrivals.extend(due.take(BATCH_SIZE - packets.len()));
+            if arrivals.is_empty() {
+                break;
             }
+            for (_, packet) in &arrivals {
+                packet.payload.prefetch_body();
+                (state
+                    .working_set
+                    .list_datagram_ranges(packet.payload.head()))
+                .for_each(prefetch_range);
+            }
+            let sources = arrivals.iter().map(|(_, packet)| packet.header.source);
+            state.link.nat.prefetch_permissions(sources);
+            packets.extend(arrivals.drain(..).filter_map(|(arrived_at, packet)| {
+                (state.accept_datagram(arrived_at, &packet.header, packet.payload.length()))
+                    .then_some(packet)
+            }));
         }
         packets
     }
@@ -74,7 +96,9 @@ impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
             packet.payload.append_to(&mut bytes);
             handle_datagram(packet.header.source, &bytes);
         }
-        packets.len()
+        let count = packets.len();
+        recycle_packets(packets);
+        count
     }
 
     fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
@@ -83,6 +107,7 @@ impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
         }
         let (now, mut packets) = (self.link.clock.now(), Vec::with_capacity(transmits.len()));
         let mut state = self.link.lock_state();
+        (state.link.nat).prefetch_permissions(transmits.iter().map(|each| each.destination));
         for transmit in transmits {
             state.send_datagram(now, transmit, &mut packets);
         }
