@@ -1,5 +1,6 @@
 //! Ed25519 keys and the certificate chain: root, splitter, epoch.
 
+mod agreement;
 pub(crate) mod cipher;
 #[cfg(feature = "lab")]
 pub mod shared_results;
@@ -13,6 +14,7 @@ use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use self::agreement::KeyAgreement;
 #[cfg(feature = "lab")]
 use self::shared_results::share_result;
 use self::signer::Signer;
@@ -25,7 +27,7 @@ const STATEMENT_VERSION: u8 = 1;
 
 /// An Ed25519 secret key.
 #[derive(Clone, Debug)]
-pub struct SecretKey(SigningKey, Signer);
+pub struct SecretKey(SigningKey, Signer, KeyAgreement);
 
 /// An Ed25519 public key. Its text form is 64 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -123,7 +125,7 @@ pub(crate) enum Domain {
 
 impl SecretKey {
     pub fn from_bytes(seed: &[u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(seed), Signer::default())
+        Self(SigningKey::from_bytes(seed), Signer::default(), KeyAgreement::default())
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {
@@ -156,8 +158,7 @@ impl SecretKey {
         // Both ends get the same secret, so their order is not part of the inputs.
         let own = self.public_key();
         share_result(&[&own.0.min(peer.0), &own.0.max(peer.0)], || {
-            let point = (peer.decompress()?.to_edwards()).mul_clamped(self.0.to_scalar_bytes());
-            Some(point.to_montgomery().to_bytes())
+            self.2.compute_secret(&self.0, peer)
         })
     }
 }
