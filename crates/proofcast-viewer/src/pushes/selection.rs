@@ -15,6 +15,9 @@ const OVERUSE_COST: u8 = 2;
 /// A supplier that has failed is used only where all others are this much farther away.
 const FAILURE_COST: u8 = 6;
 
+/// The bit of an order that marks a candidate which cannot supply a stripe.
+const UNUSABLE_ORDER: u32 = 1 << 31;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum Route {
     #[default]
@@ -43,6 +46,8 @@ struct Candidate<'a> {
     /// In stripes.
     capacity: usize,
     load: usize,
+    /// The part of the order that is the same for every stripe. See [`find_best_candidate`].
+    order: u32,
 }
 
 /// Finds a slot's position in a short list without a search.
@@ -105,6 +110,7 @@ impl RouteTable {
                 percent,
                 capacity: 0,
                 load: 0,
+                order: UNUSABLE_ORDER,
             })
         });
         let mut candidates = Vec::from_iter(candidates);
@@ -136,17 +142,16 @@ impl RouteTable {
             }
             let max_share =
                 (total_count as f64 * MAX_SHARE_FACTOR / working_count.max(1) as f64) as usize;
+            for candidate in &mut candidates {
+                candidate.set_load(candidate.load, max_share);
+            }
             for stripe in stripes {
                 let (route, previous) = &mut self.routes[usize::from(stripe.0)];
                 let current = find_index(*route);
                 if let Some(index) = current {
-                    candidates[index].load -= 1;
+                    let candidate = &mut candidates[index];
+                    candidate.set_load(candidate.load - 1, max_share);
                 }
-                let get_order = |index: usize| {
-                    let order =
-                        candidates[index].get_order(stripe, max_share, Some(index) == current)?;
-                    Some((order, index))
-                };
                 let is_kept = |index: &usize| !improves && !candidates[*index].is_avoided;
                 let best = match Some(stripe) == own_slot || bursts.contains(stripe) {
                     true => None,
@@ -154,15 +159,10 @@ impl RouteTable {
                     false => (current
                         .filter(is_kept)
                         .filter(|index| candidates[*index].get_distance(stripe).is_some()))
-                    .or_else(|| {
-                        (0..candidates.len())
-                            .filter_map(get_order)
-                            .min()
-                            .map(|(_, index)| index)
-                    }),
+                    .or_else(|| find_best_candidate(&candidates, stripe, current)),
                 };
                 let selected = match best {
-                    Some(index) => candidates[index].add_stripe(stripe),
+                    Some(index) => candidates[index].add_stripe(stripe, max_share),
                     None if bursts.contains(stripe) => Route::Burst,
                     None => Route::None,
                 };
@@ -176,6 +176,27 @@ impl RouteTable {
             .filter(|(route, _)| *route != Route::None)
             .count();
     }
+}
+
+/// Returns the index of the first candidate with the lowest order. Its bytes are the cost, whether
+/// the candidate is not `current`, whether it is unproven, and its load in percent.
+///
+/// This runs for every stripe and candidate, so it has no branch that depends on them.
+fn find_best_candidate(
+    candidates: &[Candidate],
+    stripe: Slot,
+    current: Option<usize>,
+) -> Option<usize> {
+    let keys = candidates.iter().enumerate().map(|(index, candidate)| {
+        let neighbor = candidate.neighbor;
+        let distance = neighbor.offer().distances.get_distance(stripe).unwrap_or(0);
+        let is_unusable = (distance == 0) | neighbor.is_served(stripe);
+        let order =
+            candidate.order + u32::from_be_bytes([distance, (Some(index) != current).into(), 0, 0]);
+        u64::from(order | (UNUSABLE_ORDER * u32::from(is_unusable))) << 32 | index as u64
+    });
+    let best = keys.min()?;
+    (best >> 32 < UNUSABLE_ORDER.into()).then_some(best as u32 as usize)
 }
 
 impl SlotIndex {
@@ -200,18 +221,19 @@ impl Route {
 }
 
 impl Candidate<'_> {
-    /// The lowest order is selected.
-    fn get_order(&self, stripe: Slot, max_share: usize, is_current: bool) -> Option<u32> {
-        let cost = self.get_distance(stripe)?
-            + OVERUSE_COST * u8::from(self.load > max_share)
-            + FAILURE_COST * u8::from(self.is_avoided);
-        let load_percent = self.load as u32 * 100 / self.capacity as u32;
-        Some(u32::from_be_bytes([
-            cost,
-            (!is_current).into(),
-            (!self.neighbor.is_proven()).into(),
-            load_percent as u8,
-        ]))
+    /// Also updates `order`.
+    fn set_load(&mut self, load: usize, max_share: usize) {
+        self.load = load;
+        let cost =
+            OVERUSE_COST * u8::from(load > max_share) + FAILURE_COST * u8::from(self.is_avoided);
+        self.order = match load < self.capacity {
+            true => {
+                let load_percent = load as u32 * 100 / self.capacity as u32;
+                let is_unproven = !self.neighbor.is_proven();
+                u32::from_be_bytes([cost, 0, is_unproven.into(), load_percent as u8])
+            }
+            false => UNUSABLE_ORDER,
+        };
     }
 
     /// Returns `None` if the candidate cannot supply `stripe`.
@@ -221,8 +243,8 @@ impl Candidate<'_> {
             .then(|| self.neighbor.offer().distances.get_distance(stripe))?
     }
 
-    fn add_stripe(&mut self, stripe: Slot) -> Route {
-        self.load += 1;
+    fn add_stripe(&mut self, stripe: Slot, max_share: usize) -> Route {
+        self.set_load(self.load + 1, max_share);
         let distance = self.neighbor.offer().distances.get_distance(stripe);
         distance.map_or(Route::None, |distance| Route::Subscription {
             supplier: self.slot,
