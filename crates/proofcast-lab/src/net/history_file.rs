@@ -1,6 +1,6 @@
 //! A history as a byte stream, for a child's pipe or a machine's file.
 //!
-//! Each entry is a control frame with a postcard body. Entries are written as they happen, so a
+//! Each entry is a control frame with a postcard body. Entries are written within a second, so a
 //! killed process leaves a usable prefix.
 
 use std::io::{ErrorKind, Write};
@@ -71,7 +71,11 @@ pub enum Writer {
 
 /// Clones share the output. The first write error is kept for [`Self::check_output`].
 #[derive(Clone)]
-pub struct HistoryWriter(Arc<Mutex<Result<Box<dyn Write + Send>, String>>>);
+pub struct HistoryWriter {
+    output: Arc<Mutex<Result<Box<dyn Write + Send>, String>>>,
+    /// If set, it holds the entries until the next [`Self::check_output`].
+    buffer: Option<Arc<Mutex<Vec<u8>>>>,
+}
 
 /// The entries of all writers of a run.
 #[derive(Default)]
@@ -83,7 +87,18 @@ pub struct MergedHistory {
 
 impl HistoryWriter {
     pub fn new(output: impl Write + Send + 'static) -> Self {
-        Self(Arc::new(Mutex::new(Ok(Box::new(output)))))
+        Self {
+            output: Arc::new(Mutex::new(Ok(Box::new(output)))),
+            buffer: None,
+        }
+    }
+
+    /// Leaves all writes to the one caller of [`Self::check_output`], so that a slow disk delays no viewer.
+    pub fn with_buffer(self) -> Self {
+        Self {
+            buffer: Some(Arc::default()),
+            ..self
+        }
     }
 
     pub fn write_event(&self, at: Time, node: Node, event: Event) {
@@ -97,9 +112,16 @@ impl HistoryWriter {
             frames.extend((body.len() as u32).to_be_bytes());
             frames.extend_from_slice(&body);
         }
-        let mut state = lock_mutex(&self.0);
+        match &self.buffer {
+            Some(buffer) => lock_mutex(buffer).extend(frames),
+            None => self.write_frames(&frames),
+        }
+    }
+
+    fn write_frames(&self, frames: &[u8]) {
+        let mut state = lock_mutex(&self.output);
         if let Ok(output) = &mut *state
-            && let Err(error) = output.write_all(&frames).and_then(|()| output.flush())
+            && let Err(error) = output.write_all(frames).and_then(|()| output.flush())
         {
             *state = Err(error.to_string());
         }
@@ -123,7 +145,11 @@ impl HistoryWriter {
     }
 
     pub fn check_output(&self) -> anyhow::Result<()> {
-        match &*lock_mutex(&self.0) {
+        if let Some(buffer) = &self.buffer {
+            let frames = std::mem::take(&mut *lock_mutex(buffer));
+            self.write_frames(&frames);
+        }
+        match &*lock_mutex(&self.output) {
             Ok(_) => Ok(()),
             Err(cause) => anyhow::bail!("cannot write the history: {cause}"),
         }

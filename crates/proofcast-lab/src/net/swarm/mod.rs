@@ -120,7 +120,8 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
             shard_index,
             shard_count,
         },
-    )?;
+    )?
+    .with_buffer();
     history.write_entries(
         list_unsupported_fields(&plan.scenario, options.root_key.is_some(), cache.is_some())
             .into_iter()
