@@ -125,7 +125,11 @@ pub(crate) enum Domain {
 
 impl SecretKey {
     pub fn from_bytes(seed: &[u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(seed), Signer::default(), KeyAgreement::default())
+        Self(
+            SigningKey::from_bytes(seed),
+            Signer::default(),
+            KeyAgreement::default(),
+        )
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {

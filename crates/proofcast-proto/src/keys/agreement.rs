@@ -30,7 +30,13 @@ impl KeyAgreement {
             Some(peer.decompress()?.to_montgomery().to_bytes())
         })?;
         let copy_secret = |secret: &[u8]| secret.try_into().map_err(drop);
-        agree(private_key, UnparsedPublicKey::new(&X25519, point), (), copy_secret).ok()
+        agree(
+            private_key,
+            UnparsedPublicKey::new(&X25519, point),
+            (),
+            copy_secret,
+        )
+        .ok()
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -183,3 +183,25 @@ impl PartialEq for SampleFilter {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_contains_every_sample_across_rebuilds() {
+        let (mut filter, mut samples) = (SampleFilter::default(), Vec::new());
+        for index in 0..3 * MAX_INSERTION_COUNT {
+            let hash = blake3::hash(&index.to_le_bytes());
+            let fingerprint = crate::wire::decode_message(&hash.as_bytes()[..8]).unwrap();
+            filter.rebuild_if_stale(&samples);
+            filter.insert_fingerprint(fingerprint);
+            samples.push(Sample {
+                fingerprint,
+                index: None,
+                level: MIN_LEVEL,
+            });
+            assert!(filter.insert_fingerprint(samples[index / 2].fingerprint));
+        }
+    }
+}

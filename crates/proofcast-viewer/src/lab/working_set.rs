@@ -80,3 +80,42 @@ impl ArrayAddress {
         start..start + self.element_size
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proofcast_proto::wire::{Link, Message, Origin, Purpose};
+    use proofcast_proto::{Content, ContentKind, PublicKey, Signature, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn relayed_chunk_selects_its_sender_and_its_elements_of_the_block() {
+        let (peers, chunks, media) = ([0_u64; 8], [0_u32; 8], [0_u16; 8]);
+        let (mut set, block) = (WorkingSet::default(), BlockId(77));
+        set.set_peers(&peers);
+        set.add_block(block, &chunks, &media);
+        let stream = StreamId::from_root_key(PublicKey([1; 32]));
+        for purpose in [Purpose::Burst, Purpose::Reply, Purpose::Stripe(Slot(1))] {
+            let message = Message::Relay {
+                content: Content::from_slice(
+                    stream,
+                    ContentKind::Chunk,
+                    block.get_chunk_number(5),
+                    &[7; 100],
+                ),
+                signature: Signature([[9; 32]; 2]),
+                purpose,
+            };
+            let mut datagram = Vec::new();
+            Link::to_viewer(&[0; 32]).seal(Origin::Peer(Slot(3)), &message, &mut datagram);
+            assert_eq!(
+                Vec::from_iter(set.list_datagram_ranges(&datagram)),
+                [
+                    get_address_range(&peers[3]),
+                    get_address_range(&chunks[5]),
+                    get_address_range(&media[5])
+                ]
+            );
+        }
+    }
+}

@@ -71,7 +71,10 @@ async fn datagram_crosses_both_links_and_the_nat_drops_a_stranger() {
     let [mut server, mut client, mut stranger] = [&host, &peers[0], &peers[1]]
         .map(|network| network.bind_socket(host_address, 1 << 20).unwrap());
     let largest = vec![7; proofcast_proto::wire::MAX_DATAGRAM_SIZE];
-    let forgery = Some((proofcast_proto::PublicKey([255; 32]), ChunkNumber(u64::MAX)));
+    let forgery = Some((
+        proofcast_proto::PublicKey([255; 32]),
+        proofcast_proto::ChunkNumber(u64::MAX),
+    ));
     peers[0]
         .link
         .lock_state()
