@@ -65,10 +65,12 @@ pub struct Directory {
     isolated_since: Option<Time>,
     /// When another group last passed on a viewer's report that this group had failed it.
     failure_reported_at: Option<Time>,
-    /// The other groups, in a secret order. The first `host_count` can host any team.
+    /// The other groups, in a secret order that all groups share. The first `host_count` can host any team.
     fallback_groups: Vec<FallbackGroup>,
     host_count: usize,
-    /// Changes with those two.
+    /// This group's index in that order among the groups of its region, and their count.
+    region_position: (usize, usize),
+    /// Changes with those three.
     address_version: AddressVersion,
 }
 
@@ -108,6 +110,7 @@ impl Directory {
             failure_reported_at: None,
             fallback_groups: Vec::new(),
             host_count: 0,
+            region_position: (0, 1),
             address_version: AddressVersion::default(),
         }
     }
@@ -168,7 +171,8 @@ impl Directory {
     }
 
     /// Yields every other group that has been live, in the order in which the team of `region` at `team_index`
-    /// tries them. The first choice rotates, so the teams of a lost group spread evenly.
+    /// tries them. The first choice rotates, and the groups of a region start at even distances. So the teams of
+    /// a lost group spread evenly, and so do those of a lost region.
     pub fn list_fallback_groups(
         &self,
         team_index: usize,
@@ -181,7 +185,9 @@ impl Directory {
         let [mut local_hosts, remote_hosts, last_hosts] = affinities.map(|affinity| {
             let mut groups =
                 Vec::from_iter(hosts.iter().filter(|group| has_affinity(group, affinity)));
-            let first_index = team_index % groups.len().max(1);
+            let (own_index, group_count) = self.region_position;
+            let first_index =
+                (own_index * groups.len() / group_count + team_index) % groups.len().max(1);
             groups.rotate_left(first_index);
             groups
         });
@@ -413,11 +419,18 @@ impl Directory {
             |entry: &Entry| entry.has_record(now) && entry.record.max_hosted_size == usize::MAX;
         let mut entries =
             Vec::from_iter((self.groups.iter()).filter(|(_, entry)| entry.received_at.is_some()));
+        let compute_rank = |name| compute_group_rank(&self.placement_secret, 0, name);
         entries.sort_by_cached_key(|(_, entry)| {
-            let name = &entry.record.status.name;
-            let rank = compute_group_rank(&self.placement_secret, self.own_group.0, name);
-            Reverse((is_host(entry), rank))
+            Reverse((is_host(entry), compute_rank(&entry.record.status.name)))
         });
+        let own_rank = compute_rank(&self.own_name);
+        let region_ranks = Vec::from_iter(
+            (entries.iter())
+                .filter(|(_, entry)| entry.record.region == self.own_region)
+                .map(|(_, entry)| compute_rank(&entry.record.status.name)),
+        );
+        let own_index = region_ranks.iter().filter(|rank| **rank > own_rank).count();
+        let region_position = (own_index, region_ranks.len() + 1);
         let host_count = entries.iter().filter(|(_, entry)| is_host(entry)).count();
         let groups = Vec::from_iter(entries.into_iter().map(|(group, entry)| {
             // A takeover in that group then changes nothing here.
@@ -429,8 +442,11 @@ impl Directory {
                 region: entry.record.region,
             }
         }));
-        if (host_count, &groups) != (self.host_count, &self.fallback_groups) {
-            (self.host_count, self.fallback_groups) = (host_count, groups);
+        if (host_count, region_position, &groups)
+            != (self.host_count, self.region_position, &self.fallback_groups)
+        {
+            (self.host_count, self.region_position, self.fallback_groups) =
+                (host_count, region_position, groups);
             self.address_version.record_change();
         }
     }
@@ -466,5 +482,40 @@ impl Default for Entry {
             heard_at: Time::MIN,
             is_leaving: false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_config;
+
+    #[test]
+    fn teams_of_a_lost_region_spread_evenly_over_the_other_groups() {
+        let regions = ["eu", "sa", "us"].map(|name| name.parse::<RegionName>().unwrap());
+        let list_groups = || (0..51).map(|index| (format!("edge{index}"), regions[index % 3]));
+        let mut hosted_counts = BTreeMap::<GroupId, usize>::new();
+        for (own_name, own_region) in list_groups().step_by(3) {
+            let mut config = create_config(0);
+            config.regions.add_group(&own_name, own_region).unwrap();
+            config.group_name.clone_from(&own_name);
+            let mut directory = Directory::new(&config);
+            for (name, region) in list_groups().filter(|(name, _)| *name != own_name) {
+                let mut record = GroupRecord {
+                    max_hosted_size: usize::MAX,
+                    region: Some(region),
+                    ..GroupRecord::default()
+                };
+                record.status.name.clone_from(&name);
+                directory.insert_record(Time::ZERO, GroupId::from_name(&name), record);
+            }
+            directory.update_fallback_groups(Time::ZERO);
+            for team_index in 0..8 {
+                let mut hosts = directory.list_fallback_groups(team_index, Some(own_region));
+                let host = hosts.find(|host| host.region != Some(own_region)).unwrap();
+                *hosted_counts.entry(host.id).or_default() += 1;
+            }
+        }
+        assert_eq!(Vec::from_iter(hosted_counts.into_values()), [4; 34]);
     }
 }
