@@ -31,6 +31,9 @@ const RATE_SMOOTHING: Duration = millis(500);
 /// A lag, or a queue on the link, that joins do not cause must not stop them. In handshakes a second.
 const MIN_RATE: f64 = 2.0;
 
+/// Under a lag that members tolerate, this share of them may be replaced each second: twice the reference churn.
+const MAX_REPLACED_RATIO: f64 = 0.0033;
+
 /// When a lag begins, the rate drops to that of the grants, but not below this: they may not be its cause.
 const MIN_RESTART_RATE: f64 = 40.0;
 
@@ -99,6 +102,8 @@ pub type HandshakeDecision = Result<Option<PeerId>, Duration>;
 #[derive(Clone, Copy)]
 pub struct JoinLoad {
     pub member_count: usize,
+    /// The members that have probably crashed.
+    pub absent_count: usize,
     pub is_active: bool,
     pub vacancy_count: usize,
     /// How far the typical shard is behind.
@@ -135,6 +140,8 @@ pub struct HandshakeGate {
     has_vacancy: bool,
     /// The first and the latest of the refusals that were less than [`OVERLOAD_MEMORY`] apart.
     refusal_period: (Time, Time),
+    /// The present members when the threads last had no lag.
+    carried_count: usize,
     /// When there last was no member.
     empty_at: Time,
     /// The refused newcomers that have yet to return, and the rate at which they are told to.
@@ -165,6 +172,7 @@ impl HandshakeGate {
             overloaded_at: Time::MIN,
             has_vacancy: true,
             refusal_period: (Time::MIN, Time::MIN),
+            carried_count: 0,
             empty_at: now,
             waiting_count: 0.0,
             return_rate: max_rate,
@@ -248,7 +256,8 @@ impl HandshakeGate {
             self.cpu_rate = self.cpu_rate.min(self.granted_rate.max(MIN_RESTART_RATE));
         }
         let growth = (headroom * elapsed.div_duration_f64(DOUBLING_TIME)).exp2();
-        self.cpu_rate = (self.cpu_rate * growth).max(MIN_RATE).min(self.max_rate);
+        let min_rate = self.update_replacement_rate(load).max(MIN_RATE);
+        self.cpu_rate = (self.cpu_rate * growth).max(min_rate).min(self.max_rate);
         if load.member_count == 0 {
             self.empty_at = now;
         }
@@ -284,6 +293,19 @@ impl HandshakeGate {
     pub fn prune_budgets(&mut self, now: Time) {
         self.priority_budgets
             .retain(|_, budget| !budget.is_full(now));
+    }
+
+    /// Returns the rate at which newcomers replace departed members despite a lag, such as that of the
+    /// rosters after a takeover. They leave the lasting load as it was.
+    fn update_replacement_rate(&mut self, load: JoinLoad) -> f64 {
+        let present_count = load.member_count.saturating_sub(load.absent_count);
+        if self.delay <= TARGET_DELAY {
+            self.carried_count = present_count;
+        }
+        match present_count <= self.carried_count && self.delay <= MAX_MEMBER_DELAY {
+            true => self.carried_count as f64 * MAX_REPLACED_RATIO,
+            false => 0.0,
+        }
     }
 
     fn get_capacity(&self) -> f64 {

@@ -344,6 +344,7 @@ impl Admission {
             AdmissionInput::ShardLoad(lags, spare_load) => {
                 let load = JoinLoad {
                     member_count: membership.members().member_count(),
+                    absent_count: membership.placement().count_absent_members(),
                     is_active: self.is_active,
                     vacancy_count: membership.placement().count_vacancies(membership.members()),
                     shard_lag: lags.get_typical_lag(),

@@ -174,6 +174,10 @@ impl Placement {
         self.absent_counts = absent_counts;
     }
 
+    pub fn count_absent_members(&self) -> usize {
+        self.absent_counts.iter().sum()
+    }
+
     pub fn shard_lags(&self) -> &ShardLags {
         &self.shard_lags
     }

@@ -5,6 +5,7 @@ use crate::tick::TICK_INTERVAL;
 
 const IDLE_LOAD: JoinLoad = JoinLoad {
     member_count: 0,
+    absent_count: 0,
     is_active: true,
     vacancy_count: 200_000,
     shard_lag: Duration::ZERO,
@@ -227,4 +228,29 @@ fn full_group_invites_two_newcomers_a_second_and_any_that_has_a_slot() {
     }
     assert!((15..=28).contains(&invited_counts[0]), "{invited_counts:?}");
     assert_eq!(invited_counts[1], 1_000);
+}
+
+#[test]
+fn lag_stops_the_growth_of_a_large_group_but_not_its_churn() {
+    for (absent_count, lag_ms, expected) in
+        [(1_000, 150, 600..700), (0, 150, 1..4), (1_000, 400, 1..4)]
+    {
+        let (mut gate, mut granted_count) = (HandshakeGate::new(Time::ZERO, 10_000_000), 0);
+        for (tick, now) in (0..).zip(list_ticks(0..6)) {
+            let is_lagging = tick >= 100;
+            let load = JoinLoad {
+                member_count: 200_000 + usize::from(tick >= 200) * 500,
+                absent_count: absent_count * usize::from(tick >= 200),
+                shard_lag: millis(lag_ms) * u32::from(is_lagging),
+                ..IDLE_LOAD
+            };
+            gate.handle_tick(now, load);
+            for index in 0..10 {
+                let decision =
+                    request_handshake(&mut gate, now, create_request(tick * 10 + index, None));
+                granted_count += usize::from(tick >= 500 && decision.is_ok());
+            }
+        }
+        assert!(expected.contains(&granted_count), "{granted_count}");
+    }
 }
