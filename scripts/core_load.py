@@ -10,6 +10,7 @@ import contextlib
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import tempfile
@@ -139,16 +140,20 @@ def measure_site(
         pids[port] = start_process(command).pid
         time.sleep(0.3 if port in CORE_PORTS else 0.02)
     time.sleep(6)
+    core_ports = CORE_PORTS[arguments.lost_cores :]
+    for port in CORE_PORTS[: arguments.lost_cores]:
+        os.kill(pids[port], signal.SIGSTOP)
+        time.sleep(2)
     if arguments.ban_rate:
-        addresses = [f"127.0.0.1:{port}" for port in CORE_PORTS]
+        addresses = [f"127.0.0.1:{port}" for port in core_ports]
         load = start_process(
             [arguments.ban_load, str(directory), str(arguments.ban_rate), "20", *addresses]
         )
         assert load.stdout and load.stdout.readline()
-    first_epoch = fetch_status(CORE_PORTS[0])["epoch"]
+    first_epoch = fetch_status(core_ports[0])["epoch"]
     samples = {
         port: (time.monotonic(), read_counters(pids[port]))
-        for port in [*CORE_PORTS, FIRST_EDGE_PORT]
+        for port in [*core_ports, FIRST_EDGE_PORT]
     }
     time.sleep(SAMPLE_SECONDS)
     for port, (sampled_at, first_counters) in samples.items():
@@ -178,6 +183,7 @@ def main() -> None:
     )
     parser.add_argument("--groups", type=int, default=40)
     parser.add_argument("--ban-rate", type=int, default=0, help="bans a second")
+    parser.add_argument("--lost-cores", type=int, default=0, choices=range(3), help="stopped first")
     parser.add_argument("--store-ms", type=float, default=150, help="the round trip to etcd")
     # All processes would otherwise share one disk's syncs.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 /// The send bound of a control connection: two of the largest rosters, or 0.7 s of tunneled media.
 pub(crate) const MAX_CONTROL_QUEUE_SIZE: usize = 256 * 1024;
@@ -40,6 +41,8 @@ pub(crate) struct Connection {
     messages: mpsc::UnboundedReceiver<Bytes>,
     queued_size: Arc<AtomicUsize>,
     close_signal: oneshot::Sender<()>,
+    /// The least time after a write that was smaller than [`WRITE_SIZE`].
+    write_interval: Duration,
 }
 
 /// A received message. It counts against its connection's inbound bound until it is dropped.
@@ -85,8 +88,18 @@ impl Connection {
                 messages,
                 queued_size,
                 close_signal,
+                write_interval: Duration::ZERO,
             },
         )
+    }
+
+    /// Makes the messages that follow a small write within `write_interval` share their packets.
+    #[cfg(any(test, feature = "splitter"))]
+    pub fn with_write_interval(self, write_interval: Duration) -> Self {
+        Self {
+            write_interval,
+            ..self
+        }
     }
 
     /// Completes when the [`MessageSender`] is dropped.
@@ -103,7 +116,13 @@ impl Connection {
     ) {
         let (reader, writer) = tokio::io::split(stream);
         let write = async {
-            let _ = write_messages(writer, self.messages, &self.queued_size).await;
+            let _ = write_messages(
+                writer,
+                self.messages,
+                &self.queued_size,
+                self.write_interval,
+            )
+            .await;
             // Closing a socket with unread data resets it, which can discard the last messages.
             std::future::pending().await
         };
@@ -170,8 +189,14 @@ async fn write_messages(
     mut writer: impl AsyncWrite + Unpin,
     mut messages: mpsc::UnboundedReceiver<Bytes>,
     queued_size: &AtomicUsize,
+    write_interval: Duration,
 ) -> io::Result<()> {
+    let mut next_write_at = None;
     while let Some(first) = messages.recv().await {
+        if let Some(time) = next_write_at.filter(|time| *time > Instant::now()) {
+            // Boxed, so that the tasks of viewers' connections keep no room for it.
+            Box::pin(sleep_until(time)).await;
+        }
         // Allocated for each write, so that an idle connection holds no buffer.
         let mut frames = Vec::new();
         for message in std::iter::once(first).chain(std::iter::from_fn(|| messages.try_recv().ok()))
@@ -182,6 +207,7 @@ async fn write_messages(
                 break;
             }
         }
+        next_write_at = (frames.len() < WRITE_SIZE).then(|| Instant::now() + write_interval);
         writer.write_all(&frames).await?;
         writer.flush().await?;
     }
@@ -207,6 +233,21 @@ mod tests {
             read_frame(&mut remote, 100).await.unwrap_err().kind(),
             ErrorKind::UnexpectedEof
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_messages_that_follow_a_small_write_wait_for_the_interval() {
+        let (local, mut remote) = tokio::io::duplex(4 * WRITE_SIZE);
+        let (sender, connection) = Connection::new(4 * WRITE_SIZE);
+        let interval = Duration::from_millis(5);
+        let connection = connection.with_write_interval(interval);
+        tokio::spawn(connection.exchange_messages(local, 100, drop));
+        for (size, interval_count) in [(1, 0), (1, 1), (WRITE_SIZE, 1), (1, 0)] {
+            let sent_at = Instant::now();
+            assert!(sender.try_send(vec![0; size].into()));
+            read_frame(&mut remote, WRITE_SIZE).await.unwrap();
+            assert_eq!(sent_at.elapsed(), interval * interval_count);
+        }
     }
 
     #[tokio::test]

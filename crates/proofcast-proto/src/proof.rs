@@ -93,25 +93,31 @@ impl Proof {
     /// Decides the claim from the root public key alone, so `stream` may be any stream of the
     /// broadcaster. The result depends neither on the time nor on revocations.
     pub fn verify(&self, stream: StreamId) -> Result<Verdict, ProofError> {
-        let stream = stream.with_name(self.epoch.stream_name);
-        let epoch = self
-            .epoch
-            .verify(stream)
-            .map_err(ProofError::UncertifiedEpoch)?;
+        self.verify_in_epoch(&self.verify_epoch(stream)?)
+    }
+
+    /// The first half of [`Self::verify`], whose result the proofs of one epoch can share.
+    pub fn verify_epoch(&self, stream: StreamId) -> Result<VerifiedEpoch, ProofError> {
+        (self.epoch.verify(stream.with_name(self.epoch.stream_name)))
+            .map_err(ProofError::UncertifiedEpoch)
+    }
+
+    /// The second half.
+    pub fn verify_in_epoch(&self, epoch: &VerifiedEpoch) -> Result<Verdict, ProofError> {
         let RelayStatement { kind, number, .. } = self.statement;
-        if number.epoch() != epoch.number() {
+        if *epoch.certificate() != self.epoch || number.epoch() != epoch.number() {
             return Err(ProofError::WrongEpoch);
         }
         if !self
             .statement
-            .is_signed_by(&epoch, &self.accused, &self.signature)
+            .is_signed_by(epoch, &self.accused, &self.signature)
         {
             return Err(ProofError::NotSignedByAccused);
         }
         match &self.evidence {
-            Evidence::Manifest(manifest) => self.verify_manifest(&epoch, manifest)?,
+            Evidence::Manifest(manifest) => self.verify_manifest(epoch, manifest)?,
             Evidence::Attestation(attestation) => {
-                let statement = self.to_accusation().encode_attestation(stream);
+                let statement = self.to_accusation().encode_attestation(epoch.stream());
                 (self.epoch.key.verify(&statement, attestation))
                     .map_err(|_| ProofError::InvalidAttestation)?;
             }

@@ -35,16 +35,19 @@ impl RecordSet {
         None
     }
 
-    /// Puts a proven ban in force, and sends it to the store and to every node.
-    pub(super) fn add_core_ban(&mut self, now: Time, ban: Ban) {
+    /// Puts a proven ban in force, and sends it to the store and to every node. At a high rate it goes only
+    /// to the core nodes other than the one at `sender_index`.
+    pub(super) fn add_core_ban(&mut self, now: Time, ban: Ban, sender_index: Option<usize>) {
         if self.bans.contains_peer(&ban.key.peer_id) {
             return self.merge_records([DurableRecord::Ban(ban)]);
         }
         self.recent.insert_ban(&ban);
-        let includes_edges = self.ban_pacer.record_ban(now, ban.key.peer_id);
-        self.send_to_all(&RecordBody::PendingBan(ban.clone()), |link| {
-            link.is_core || includes_edges
-        });
+        let is_eager = self.ban_pacer.record_ban(now, ban.key.peer_id);
+        let receivers = (self.links.iter())
+            .filter(|(index, link)| is_eager || (link.is_core && Some(**index) != sender_index));
+        for node_index in Vec::from_iter(receivers.map(|(index, _)| *index)) {
+            self.send_body(node_index, RecordBody::PendingBan(ban.clone()));
+        }
         self.enforce_new_ban(now, ban);
     }
 

@@ -44,7 +44,7 @@ impl RecordSet {
                 if let Some(DurableRecord::Ban(ban)) =
                     self.screen_record(key, DurableRecord::Ban(ban))
                 {
-                    self.add_core_ban(now, ban);
+                    self.add_core_ban(now, ban, Some(node_index));
                 }
             }
             RecordBody::Records {

@@ -143,7 +143,7 @@ impl RecordSet {
                     proof: if is_proven { proof } else { Default::default() },
                     banned_at_unix_ms: self.read_wall_clock(now),
                 };
-                self.add_core_ban(now, ban);
+                self.add_core_ban(now, ban, None);
             }
         }
         if key.is_pardon || !self.bans.contains_ban(peer_id, key.account) {

@@ -281,7 +281,7 @@ impl RecordSet {
             RecordInput::Proven(mut ban, evidence) => {
                 ban.banned_at_unix_ms = self.read_wall_clock(now);
                 match self.is_core() {
-                    true => self.add_core_ban(now, ban),
+                    true => self.add_core_ban(now, ban, None),
                     false => self.submit_ban(now, ban, evidence),
                 }
             }

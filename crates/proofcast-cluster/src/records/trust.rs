@@ -1,7 +1,10 @@
 //! Which certificates a splitter accepts.
 
+use std::cell::RefCell;
+
 use proofcast_proto::{
-    Certificate, EpochCertificate, Proof, Revocation, RevocationList, StreamId, Verdict,
+    Certificate, EpochCertificate, MAX_RENDITION_COUNT, Proof, Revocation, RevocationList,
+    StreamId, Verdict, VerifiedEpoch,
 };
 
 use super::RecordConfig;
@@ -12,6 +15,8 @@ pub struct TrustPolicy {
     revocations: RevocationList,
     /// `None` until the driver has supplied it.
     unix_time_s: Option<u64>,
+    /// Those of the last proofs, newest first. Their two signatures are half of a proof's.
+    verified_epochs: RefCell<Vec<VerifiedEpoch>>,
 }
 
 impl TrustPolicy {
@@ -21,6 +26,7 @@ impl TrustPolicy {
             own_certificate: config.certificate.clone(),
             revocations: RevocationList::new(config.stream),
             unix_time_s: None,
+            verified_epochs: RefCell::default(),
         }
     }
 
@@ -51,7 +57,16 @@ impl TrustPolicy {
 
     /// Returns `None` unless `proof` is valid and rests on a trusted key.
     pub fn verify_proof(&self, proof: &Proof) -> Option<Verdict> {
-        (self.accepts_epoch(&proof.epoch)).then(|| proof.verify(self.stream).ok())?
+        if !self.accepts_epoch(&proof.epoch) {
+            return None;
+        }
+        let mut epochs = self.verified_epochs.borrow_mut();
+        if let Some(epoch) = (epochs.iter()).find(|epoch| *epoch.certificate() == proof.epoch) {
+            return proof.verify_in_epoch(epoch).ok();
+        }
+        epochs.insert(0, proof.verify_epoch(self.stream).ok()?);
+        epochs.truncate(MAX_RENDITION_COUNT);
+        proof.verify_in_epoch(&epochs[0]).ok()
     }
 
     pub fn set_unix_time(&mut self, unix_time_s: u64) {

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::link_registry::{LinkRefusal, LinkRegistry};
 use super::{Update, UpdateSender};
-use crate::connection::{Connection, InboundMessage, write_frame};
+use crate::connection::{Connection, InboundMessage, MessageSender, write_frame};
 use crate::network::Network;
 use crate::network::names::{LookupIntervals, NameWatcher};
 use crate::tls::{TlsClient, has_core_key};
@@ -49,6 +49,9 @@ const OTHER_GROUP_LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
 
 /// Holds the snapshot of 200,000 members.
 const MAX_QUEUE_SIZE: usize = 64 * 1024 * 1024;
+
+/// At 1,300 bans a second, a packet for each message would be a third of a core node's.
+const CONTROL_WRITE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The `HOST:PORT` entries of one node.
 pub struct ServerNames {
@@ -175,7 +178,7 @@ impl<N: Network> ServerLinks<N> {
         // The process may have started on a replacement host.
         (self.names.get(node_index).into_iter().flatten()).for_each(NameWatcher::request_lookup);
         let is_dialed = self.lock_registry().table().is_dialed(node_index);
-        let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
+        let (sender, connection) = create_connection(lane);
         let send_keepalives = async {
             if !is_dialed {
                 self.updates
@@ -230,7 +233,7 @@ impl<N: Network> ServerLinks<N> {
         let idle_timeout = LINK_TIMEOUT.max(2 * dialed_at.elapsed());
         let hello = encode_message(&(self.lock_registry().table().own_entry(), lane, idle_timeout));
         write_frame(&mut stream, &hello).await?;
-        let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
+        let (sender, connection) = create_connection(lane);
         self.updates
             .send_update(Update::ServerOpened(node_index, lane, sender));
         if lane == Lane::Control {
@@ -261,6 +264,12 @@ impl<N: Network> ServerLinks<N> {
             () = self.tls.trust().wait_for_revocation(key) => {}
         }
     }
+}
+
+fn create_connection(lane: Lane) -> (MessageSender, Connection) {
+    let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
+    let write_interval = CONTROL_WRITE_INTERVAL * u32::from(lane == Lane::Control);
+    (sender, connection.with_write_interval(write_interval))
 }
 
 /// Runs `connection` until it ends or has received nothing for `idle_timeout`.

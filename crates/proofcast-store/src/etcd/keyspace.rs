@@ -15,8 +15,11 @@ use crate::store::{SCHEMA_VERSION, check_schema_version};
 /// The first write of an epoch or a ban creates it.
 pub(super) const VERSION_KEY: &str = "schema_version";
 
-/// Within etcd's default limits of 128 operations and, at 32 kB a value, 1.5 MiB.
-const WRITES_PER_TRANSACTION: usize = 32;
+/// Each deletion follows a read of its value.
+const DELETIONS_PER_TRANSACTION: usize = 32;
+
+/// Within etcd's default limit of 1.5 MiB for a request.
+const MAX_WRITE_SIZE: usize = 1 << 20;
 
 /// etcd allows 128 operations on a path through a transaction and those nested in it.
 const MAX_OPERATION_COUNT: usize = 128;
@@ -92,7 +95,7 @@ impl Keyspace {
     pub fn trim_keys(&mut self, parent: &str, max_count: usize) -> Result<(), StoreError> {
         loop {
             // The keys and their count are from one revision, so concurrent calls delete the same keys.
-            let range = KeyRange::from_parent(parent).with_limit(WRITES_PER_TRANSACTION);
+            let range = KeyRange::from_parent(parent).with_limit(DELETIONS_PER_TRANSACTION);
             let response = self.read_responses([range])?.remove(0);
             let excess = response
                 .kvs
@@ -153,13 +156,23 @@ impl Keyspace {
         parent: &str,
         pairs: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<[u8]>)>,
     ) -> Result<(), StoreError> {
-        let operations = Vec::from_iter(pairs.into_iter().map(|(key, value)| {
-            self.build_put(&format!("{parent}/{}", key.as_ref()), value.as_ref())
-        }));
-        (operations.chunks(WRITES_PER_TRANSACTION)).try_for_each(|batch| self.run_writes(batch))
+        let (mut operations, mut size) = (Vec::new(), 0);
+        for (key, value) in pairs {
+            let (key, value) = (format!("{parent}/{}", key.as_ref()), value.as_ref());
+            size += key.len() + value.len();
+            if operations.len() == NESTED_OPERATION_COUNT || size > MAX_WRITE_SIZE {
+                self.run_writes(&std::mem::take(&mut operations))?;
+                size = key.len() + value.len();
+            }
+            operations.push(self.build_put(&key, value));
+        }
+        self.run_writes(&operations)
     }
 
     fn run_writes(&mut self, operations: &[Value]) -> Result<(), StoreError> {
+        if operations.is_empty() {
+            return Ok(());
+        }
         if let Some(version) = &self.checked_version {
             let comparison = build_value_comparison(&self.encode_key(VERSION_KEY), version);
             if self.run_transaction(&[comparison], operations)?.succeeded {

@@ -50,9 +50,12 @@ const BANS_PER_TRANSACTION: usize = 120;
 /// With distant members only a large batch keeps up with an attack.
 const MAX_BANS_PER_TRANSACTION: usize = 8 * BANS_PER_TRANSACTION;
 
-/// A ban's key and log entry take less than this.
-const BAN_OVERHEAD_SIZE: usize = 384;
-const MAX_BATCH_SIZE: usize = 1_400 * 1024;
+/// A ban's key and log entry take less than this, and an account adds to both.
+const BAN_OVERHEAD_SIZE: usize = 216;
+const ACCOUNT_OVERHEAD_SIZE: usize = 96;
+
+/// Leaves room within etcd's limit for the log's last segment.
+const MAX_BATCH_SIZE: usize = 1_500 * 1024;
 
 /// Each conflict means that another writer progressed. The limit only bounds the time of one call.
 const MAX_CONFLICT_COUNT: usize = 100;
@@ -416,6 +419,7 @@ fn count_fitting_records<'a>(records: impl Iterator<Item = &'a BanRecord>) -> us
     let mut size = 0;
     let fitting = records.take_while(|record| {
         size += record.proof.len() + BAN_OVERHEAD_SIZE;
+        size += record.account.map_or(0, |_| ACCOUNT_OVERHEAD_SIZE);
         size <= MAX_BATCH_SIZE
     });
     fitting.count()

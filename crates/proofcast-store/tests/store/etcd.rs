@@ -242,6 +242,25 @@ fn writers_of_shared_and_own_bans_store_each_once_and_repair_a_restore() {
 }
 
 #[test]
+fn largest_batches_fit_the_limit_of_a_request() {
+    let cluster = EtcdCluster::start(1, "");
+    let mut store = cluster.open_stream(STREAM_ID);
+    for (numbers, has_account) in [(0..2_500, false), (2_500..5_000, true)] {
+        let mut records = build_bans(numbers);
+        for record in &mut records {
+            record.account = has_account.then_some(record.peer_id);
+            record.proof = vec![1; 1_400];
+        }
+        // A timeout on a busy machine is retried, and a refusal is not.
+        let result = wait_until_ok(|| match store.insert_bans(&records) {
+            Err(StoreError::Unavailable(cause)) => Err(cause),
+            result => Ok(result),
+        });
+        assert_eq!(result, Ok(()));
+    }
+}
+
+#[test]
 fn full_store_serves_reads_and_recovers_after_compaction() {
     let cluster = EtcdCluster::start(1, "--quota-backend-bytes=2000000");
     let mut store = cluster.open_stream(STREAM_ID);
