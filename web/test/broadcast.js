@@ -1,6 +1,7 @@
 // A stream for browsers on loopback: an encoder, two splitters, two gateways and the broadcaster's site.
 
 import { execFileSync, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { EventEmitter, once } from "node:events";
 import { appendFileSync, mkdtempSync, openSync, writeFileSync } from "node:fs";
@@ -15,7 +16,12 @@ export const PROGRAM = process.env.PROOFCAST_BINARY ?? join(TARGET_DIRECTORY, "d
 const DATAGRAM_SIZE = 1316;
 // Reading the status of every tab is expensive, and the tabs need the CPU.
 const POLL_INTERVAL_MS = 1000;
+// The kernel gives an ephemeral port to any socket while the process that was meant to bind it starts, so these precede its range.
+const [FIRST_PORT, PORT_COUNT] = [16_384, 16_384];
 const CONTENT_TYPES = { ".html": "text/html", ".js": "text/javascript", ".mjs": "text/javascript", ".wasm": "application/wasm" };
+
+// Without root, the test files share the machine's ports.
+let nextPortOffset = randomInt(PORT_COUNT);
 
 export async function waitUntil(description, isSatisfied, timeoutMs = 60_000) {
   const deadlineMs = performance.now() + timeoutMs;
@@ -25,12 +31,21 @@ export async function waitUntil(description, isSatisfied, timeoutMs = 60_000) {
   }
 }
 
+/** Returns loopback addresses whose ports are free for TCP and UDP, and that no earlier call returned. */
 export async function allocateAddresses(count) {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const addresses = servers.map((server) => `127.0.0.1:${server.address().port}`);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  const addresses = [];
+  while (addresses.length < count) {
+    const port = FIRST_PORT + (nextPortOffset++ % PORT_COUNT);
+    if (await isPortFree(port)) addresses.push(`127.0.0.1:${port}`);
+  }
   return addresses;
+}
+
+async function isPortFree(port) {
+  const sockets = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
+  const results = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+  return results.every(({ status }) => status === "fulfilled");
 }
 
 /** Returns the path of a clip that is small enough for two cores to play it in every tab. */

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 
 /// Below the ephemeral ports, which start at 16,384 on some hosts, so that no outgoing connection
-/// takes a restarting node's port.
-const PORT_RANGE: Range<u16> = 10_000..16_384;
+/// takes a restarting node's port. Above 10,080, the highest port that browsers refuse.
+const PORT_RANGE: Range<u16> = 10_081..16_384;
 
 /// Far above any promised time, so that reaching it means a failure and not a busy machine.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
