@@ -126,12 +126,20 @@ fn cache_outage_spares_the_viewers_that_do_not_use_the_cache() {
     }
 }
 
+/// Schedule 3228 still costs the other viewers some seconds on about one run seed in six.
 #[test]
-#[should_panic(expected = "the schedule fails")]
-fn slow_viewers_neither_harm_the_others_nor_double_their_packets() {
+fn slow_viewers_rarely_harm_the_others_and_never_double_their_packets() {
+    let mut failed_runs = Vec::new();
     for seed in [3264, 3228] {
-        assert_passes(create_overload_scenario(seed));
+        for report in run_with_seeds(&create_overload_scenario(seed), 1..=6) {
+            assert_promises_hold(&report);
+            for result in report.criteria.iter().filter(|result| result.fails_run()) {
+                assert!(result.criterion.is_unaffected, "{report}");
+                failed_runs.push((seed, report.seed));
+            }
+        }
     }
+    assert!(failed_runs.len() <= 3, "{failed_runs:?}");
 }
 
 #[test]
