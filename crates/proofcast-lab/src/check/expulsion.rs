@@ -51,6 +51,7 @@ struct Identity {
     banning_epoch: Option<Epoch>,
     expelled_at: Option<Time>,
     is_confirmed: bool,
+    has_valid_proof: bool,
     has_invalid_proof: bool,
     /// When it was on each honest peer's roster.
     memberships: BTreeMap<usize, Vec<Range<Time>>>,
@@ -126,7 +127,9 @@ impl Expulsions {
         };
         let is_banned = identity.banned_at.is_some() || identity.is_confirmed;
         let is_wrongful = if is_banned {
-            expected == ExpectedOutcome::NotExpelled || identity.has_invalid_proof
+            expected == ExpectedOutcome::NotExpelled
+                || identity.has_invalid_proof
+                || (identity.banned_at.is_some() && !identity.has_valid_proof)
         } else {
             identity.expelled_at.is_some()
         };
@@ -165,8 +168,10 @@ impl Identity {
                 self.banning_epoch = self.banning_epoch.or(highest_epoch);
                 self.banning_hosts.insert(host);
                 let verdict = Proof::from_bytes(proof).and_then(|proof| proof.verify(plan.stream));
-                self.has_invalid_proof |=
-                    !verdict.is_ok_and(|verdict| verdict.guilty_peer == *peer_id);
+                let is_valid = verdict.is_ok_and(|verdict| verdict.guilty_peer == *peer_id);
+                self.has_valid_proof |= is_valid;
+                // A core node sends an edge only the key of a ban that another node has proven.
+                self.has_invalid_proof |= !is_valid && !proof.is_empty();
             }
             (_, Event::BanConfirmed { .. }) => self.is_confirmed = true,
             (_, Event::Expelled { .. }) => keep_first(&mut self.expelled_at),

@@ -284,9 +284,7 @@ fn viewer_shares_a_team_of_another_region_only_while_no_team_can_open() {
     assert!(!events.any(|event| matches!(event, SplitterEvent::Moved { .. })));
 }
 
-/// See journal/regions.md.
 #[test]
-#[should_panic(expected = "known issue: the hosted team is merged into an empty one")]
 fn host_at_its_team_limit_gives_a_moved_team_the_index_of_its_empty_team() {
     let mut network = start_site(&["east1", "west1"], 40, 1);
     network.get_connection_address = |_| get_address(0);
@@ -296,8 +294,34 @@ fn host_at_its_team_limit_gives_a_moved_team_the_index_of_its_empty_team() {
     network.stopped_indices.insert(3);
     network.run_for(15_000);
     let mut events = network.splitter_events.iter();
-    assert!(
-        !events.any(|event| matches!(event, SplitterEvent::Moved { .. })),
-        "known issue: the hosted team is merged into an empty one"
-    );
+    assert!(!events.any(|event| matches!(event, SplitterEvent::Moved { .. })));
+    assert_eq!(list_teams(&network), ["east1:west:12"]);
+}
+
+#[test]
+fn newcomers_during_a_move_are_admitted_at_once_and_soon_enter_the_moved_team() {
+    for (max_team_count, newcomer_region) in [(1, 0), (1, 1), (4, 0)] {
+        let mut network = start_site(&["east1", "west1"], 40, max_team_count);
+        network.splitters[0].handle_command(network.now, Command::SetDraining(true));
+        network.get_connection_address = |_| get_address(0);
+        network.add_viewers(12);
+        network.run_for(6_000);
+        network.stopped_indices.insert(3);
+        network.run_for(1_200);
+        if newcomer_region == 1 {
+            network.get_connection_address = |_| get_address(1);
+        }
+        network.add_viewers(2);
+        network.run_for(1_000);
+        assert_eq!(
+            network.splitters[2].get_status(network.now).viewer_count,
+            14
+        );
+        network.run_for(3_000);
+        assert_eq!(
+            list_teams(&network),
+            ["east1:west:14"],
+            "max_team_count={max_team_count}"
+        );
+    }
 }

@@ -269,7 +269,7 @@ fn team_skips_a_host_that_is_lost_with_its_group_or_has_no_room() {
 }
 
 #[test]
-fn host_without_an_unused_team_takes_one_that_fits_its_vacancies_and_then_merges_it() {
+fn host_without_an_unused_team_takes_one_that_fits_its_vacancies() {
     let mut network = start_site(12, |_, _| {}, |config| config.limits.max_team_count = 1);
     network.stopped_indices.extend([2, 3, 4]);
     let (events, max_stall) = observe_viewers(&mut network, 16_000);
@@ -277,6 +277,21 @@ fn host_without_an_unused_team_takes_one_that_fits_its_vacancies_and_then_merges
     assert!(!(events.iter()).any(|event| matches!(event, ViewerEvent::Connect { .. })));
     let teams = get_status(&network, 0).teams;
     assert!(teams.iter().map(|team| team.viewer_count).eq([12]));
+}
+
+#[test]
+fn host_whose_only_team_is_in_use_merges_a_moved_team_into_it() {
+    let mut network = start_site(12, |_, _| {}, |config| config.limits.max_team_count = 1);
+    network.splitters[4].handle_command(network.now, Command::SetDraining(true));
+    network.run_for(500);
+    while count_members(&network)[0] == 0 {
+        network.add_viewers(1);
+        network.run_for(4_000);
+    }
+    network.stopped_indices.extend([2, 3, 4]);
+    let (_, max_stall) = observe_viewers(&mut network, 16_000);
+    assert!(max_stall < MAX_STALL, "{max_stall:?}");
+    assert_eq!(list_team_sizes(&network, &[0]), [network.viewers.len()]);
 }
 
 #[test]

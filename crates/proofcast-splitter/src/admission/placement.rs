@@ -17,7 +17,7 @@ use super::member_table::MemberTable;
 use super::notice_table::NoticeTable;
 use super::shard_lags::ShardLags;
 use super::team_layout::{TeamLayout, TeamPool};
-use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
+use crate::config::{Limits, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
 use crate::region_table::RegionTable;
 use crate::team::SETTLING_TIME;
@@ -186,17 +186,18 @@ impl Placement {
         self.shard_lags = shard_lags;
     }
 
-    /// Returns the index for a lost group's team of `team_size`. It exceeds the limit on teams only if the
-    /// other teams have vacancies for all of its members, who enter those once they have arrived.
+    /// Returns the index for a lost group's team of `team_size`. At the limit on teams, the others must have
+    /// vacancies for all of its members. It then replaces an empty open team, or else exceeds the limit until its
+    /// members have entered those vacancies.
     pub fn find_unused_team(&self, members: &MemberTable, team_size: usize) -> Option<usize> {
         let max_count = self.limits.max_team_count;
-        let surplus_indices = (max_count as usize..(max_count * 2).min(MAX_TEAM_COUNT) as usize)
-            .filter(|index| !self.layout.is_open(*index))
+        let open_indices = (0..max_count as usize).filter(|index| self.layout.is_open(*index));
+        let further_indices = (open_indices.rev().chain(self.layout.list_surplus_teams()))
             .take_while(|_| team_size <= self.count_unpromised_vacancies(members));
         (self
             .layout
             .list_closed_teams(members)
-            .chain(surplus_indices))
+            .chain(further_indices))
         .find(|index| {
             (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
                 && !self.arrivals.contains_index(*index)
@@ -389,7 +390,7 @@ impl Placement {
             && !fills_new_team()
             && ((teams[team_index].hosted_count() >= MIN_HOSTED_COUNT
                 && team_index < self.limits.max_team_count as usize)
-                || self.arrivals.contains_index(team_index))
+                || self.arrivals.is_reserved(team_index))
         {
             return None;
         }
@@ -440,7 +441,7 @@ impl Placement {
         let capacity = self.limits.team_capacity as usize;
         let absent_count = self.absent_counts.get(team_index).copied().unwrap_or(0);
         members.teams()[team_index].member_count() < capacity + absent_count.min(capacity / 4 + 2)
-            && !self.arrivals.contains_index(team_index)
+            && !self.arrivals.is_reserved(team_index)
             && !self.shard_lags.is_stalled(team_index)
     }
 }

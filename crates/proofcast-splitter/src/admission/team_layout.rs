@@ -136,6 +136,25 @@ impl TeamLayout {
             self.open_hosted_team(members, pool, arrivals);
             self.resize_pool(members, pool, 0, arrivals);
         }
+        if !arrivals.has_reserved_team() {
+            self.close_surplus_team(members);
+        }
+    }
+
+    pub fn close_team(&mut self, team_index: usize) {
+        if std::mem::replace(&mut self.is_open[team_index], false) {
+            self.open_teams.retain(|_, indices| {
+                indices.retain(|index| *index != team_index);
+                !indices.is_empty()
+            });
+        }
+    }
+
+    /// Yields the closed indices beyond the limit on teams that a move may use for a time.
+    pub fn list_surplus_teams(&self) -> impl Iterator<Item = usize> {
+        let max_count = self.limits.max_team_count;
+        (max_count as usize..(max_count * 2).min(MAX_TEAM_COUNT) as usize)
+            .filter(|index| !self.is_open[*index])
     }
 
     /// Opens or closes at most one team of `pool` to suit its members and `newcomer_count` more, or as
@@ -169,9 +188,16 @@ impl TeamLayout {
                 (members.teams().get(*index)).filter(|team| team.member_count() > 0)
             };
             let candidates = self.list_closed_teams(members).filter(|index| {
-                get_team(index).is_none_or(|team| team.pool() == pool)
-                    && !arrivals.contains_index(*index)
+                get_team(index).map_or(!arrivals.contains_index(*index), |team| {
+                    team.pool() == pool && !arrivals.is_reserved(*index)
+                })
             });
+            // An arriving team may have replaced the only open one.
+            let has_no_team = indices.is_empty() && self.open_teams.is_empty();
+            let surplus_index = (self.list_surplus_teams())
+                .take_while(|_| newcomer_count > 0 && has_no_team && arrivals.has_reserved_team())
+                .find(|index| get_team(index).is_none() && !arrivals.contains_index(*index));
+            let candidates = candidates.chain(surplus_index);
             // A pool that has only hosted teams needs no further index.
             let Some(index) =
                 candidates.min_by_key(|index| indices.is_empty() && get_team(index).is_none())
@@ -211,7 +237,7 @@ impl TeamLayout {
             .map(|index| teams[*index].member_count())
             .sum();
         let hosted_teams = (self.list_closed_teams(members))
-            .filter(|index| !arrivals.contains_index(*index))
+            .filter(|index| !arrivals.is_reserved(*index))
             .filter_map(|index| {
                 Some((
                     teams
@@ -255,6 +281,25 @@ impl TeamLayout {
         self.get_main_pool().rendition.as_usize() < self.limits.max_team_count as usize
     }
 
+    /// Closes the team that newcomers have opened beyond the limit while another team was arriving.
+    fn close_surplus_team(&mut self, members: &MemberTable) {
+        let max_count = self.limits.max_team_count as usize;
+        let open_indices = self.open_teams.values().flatten().copied();
+        let is_in_use =
+            |team: &&TeamRecords| team.member_count() > 0 && !self.is_stopped(team.rendition());
+        if let Some(index) = open_indices.max().filter(|index| *index >= max_count)
+            && members
+                .teams()
+                .iter()
+                .take(max_count)
+                .filter(is_in_use)
+                .count()
+                == max_count
+        {
+            self.close_team(index);
+        }
+    }
+
     /// Frees an index, such as one that [`Limits::min_team_count`] has opened.
     fn close_empty_team(&mut self, members: &MemberTable) {
         let is_empty = |index: &usize| {
@@ -286,7 +331,7 @@ impl TeamLayout {
             team.pool() == pool
                 && team.member_count()
                     > team.monitor_count() * usize::from(pool.region != self.region)
-                && !arrivals.contains_index(index)
+                && !arrivals.is_reserved(index)
         };
         let is_unused =
             newcomer_count == 0 && !members.teams().iter().enumerate().any(needs_open_team);

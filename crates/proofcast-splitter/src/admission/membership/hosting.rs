@@ -43,6 +43,9 @@ impl Membership {
         for session in Vec::from_iter(conflicts.into_iter().flatten().map(|other| other.session)) {
             self.remove_member(now, session, None, outbox);
         }
+        if (self.placement.arrivals.find_team_index(claim.team)).is_none() {
+            self.placement.layout.close_team(location.team_index);
+        }
         (self.placement.arrivals).record_claim(now, &claim, location.team_index);
         self.moves.record_arrival(now, location.team_index);
         self.allocate_teams(
