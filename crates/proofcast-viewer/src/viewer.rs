@@ -596,6 +596,7 @@ impl Viewer {
             SessionEvent::RenditionEntered => self.enter_rendition(now),
             SessionEvent::DownlinkSample(delay) => self.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.handle_splitter_change(now),
+            SessionEvent::RivalHeard => self.reporter.record_rival(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),
             SessionEvent::RouteGrown => {
                 self.egress.restart_calibration(now);

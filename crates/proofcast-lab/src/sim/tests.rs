@@ -205,9 +205,8 @@ fn unconfirmed_expulsion_reaches_every_member_within_1_s() {
 }
 
 /// An active splitter loses its feed, and is then cut off from its standby while the store is full.
-/// A banned identity is admitted on about a fifth of the run seeds, probably by that splitter.
+/// Only the reporters can tell it of its successor's bans.
 #[test]
-#[should_panic(expected = "a banned identity is admitted")]
 fn splitter_that_is_cut_off_from_its_successor_admits_no_banned_identity() {
     for report in crate::campaign::run_with_seeds(&create_scenario(900_504), 1..=24) {
         let count = report.metrics[&Metric::BannedAdmissionCount];

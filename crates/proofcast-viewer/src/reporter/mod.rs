@@ -28,6 +28,9 @@ const STANDBY_REPORT_DELAY: Duration = millis(300);
 /// The datagrams to a standby are not acknowledged, so each proof is sent this many times.
 const STANDBY_REPORT_COUNT: u32 = 3;
 
+/// Exceeds the interval of the pings to a splitter that the viewer does not follow.
+const RIVAL_TIMEOUT: Duration = millis(10_000);
+
 /// The limit of promise 2. A suppressed proof and an expulsion are kept this long for a successor of the splitter.
 const RETENTION: Duration = millis(5_000);
 
@@ -40,6 +43,7 @@ pub(crate) struct ForgeryReporter {
     /// The latest teammates that [`Self::remove_forgers`] took out of a roster, newest first.
     removed_peers: VecDeque<PeerId>,
     standby_report_sent_at: Option<Time>,
+    rival_heard_at: Option<Time>,
 }
 
 struct Report {
@@ -285,17 +289,21 @@ impl ForgeryReporter {
         Some(submission)
     }
 
-    /// Returns the report that is due for the standbys, one that they have not been sent first.
+    /// A second active splitter admits viewers and may be cut off, so a confirmation says nothing of its bans.
+    pub fn record_rival(&mut self, now: Time) {
+        self.rival_heard_at = Some(now);
+    }
+
+    /// Returns the report that is due for the group's other splitters, one that they have not been sent first.
     pub fn poll_standby_report(&mut self, now: Time) -> Option<MemberMessage> {
         let is_due = |since: Time| now - since >= STANDBY_REPORT_DELAY;
-        if !self.standby_report_sent_at.is_none_or(is_due) {
-            return None;
-        }
+        let is_interval_over = self.standby_report_sent_at.is_none_or(is_due);
+        let has_rival = self.rival_heard_at > Some(now - RIVAL_TIMEOUT);
         let (count, proof, seal) = (self.reports.iter_mut())
-            .filter(|report| {
-                report.stage != ReportStage::Suppressed
-                    && report.standby_report_count < STANDBY_REPORT_COUNT
-                    && is_due(report.updated_at)
+            .filter(|report| match (report.stage, report.standby_report_count) {
+                (ReportStage::Suppressed, _) | (_, STANDBY_REPORT_COUNT..) => false,
+                (ReportStage::Active, 0) if has_rival => true,
+                _ => is_interval_over && is_due(report.updated_at),
             })
             .filter_map(|report| match &report.body {
                 ReportBody::Proof(proof) => {

@@ -37,6 +37,8 @@ pub(crate) enum SessionEvent {
     RenditionEntered,
     /// Another splitter of the group has become active.
     SplitterChanged,
+    /// Another splitter of the group than the viewer's is active too.
+    RivalHeard,
     /// The NAT has given the viewer another public address.
     AddressChanged,
     /// The route to the splitter has become longer, and the last samples took that for queues.

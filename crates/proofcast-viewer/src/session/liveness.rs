@@ -107,6 +107,9 @@ impl SplitterSession {
         let Some(result) = paths.handle_pong(now, is_tunneled, pong) else {
             return DatagramOutcome::Ignored;
         };
+        if pong.generation.is_some() && result.address != paths.active_address() {
+            self.push_event(SessionEvent::RivalHeard);
+        }
         if result.is_path_complete {
             self.connector.close_current();
         }
