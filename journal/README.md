@@ -96,6 +96,7 @@ Each entry has a problem, the options with their numbers, and what failed. Entri
 - [load-of-the-core](load-of-the-core.md): The core among 40 groups
 - [regions](regions.md): Selecting a viewer's region
 - [moving-teams-whole](moving-teams-whole.md): Moving the teams of a lost group whole
+- [cost-of-a-move](cost-of-a-move.md): Split teams, foreign bans and repeated proofs after a site's loss
 - [moving-between-groups](moving-between-groups.md): Moving single viewers and monitors
 - [drain-as-a-durable-record](drain-as-a-durable-record.md): A drain that outlasts restarts
 

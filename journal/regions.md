@@ -23,7 +23,7 @@ A **pool** is the teams of one region and one rendition, and the secret hash sel
 
 A wrong guess: the same run showed the host's load rising from 10 s after the move, which was blamed on the newcomers' team. It stayed after that fix, and reached 80 streams.
 The cause is the host's limit of two teams, one of them open and empty: the hosted team got a surplus index, and was then merged into a small team. With eight teams the load is flat.
-That is open, as `host_at_its_team_limit_gives_a_moved_team_the_index_of_its_empty_team`.
+[A moved team now replaces the empty one](cost-of-a-move.md).
 
 Also left: 2 s after a move every member sends its whole roster, about 5,500 packets a second and 30 Mb/s for each team, for 1.3 s.
 

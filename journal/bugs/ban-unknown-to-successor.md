@@ -13,6 +13,13 @@ Invariant: before an expulsion, the ban is offered to the standbys on every path
 A reporter sends a proof that stays unconfirmed for 300 ms to each standby, three times, as two datagrams. The standby verifies and commits it like any report.
 While a process of the group is silent and the store does not confirm, the expulsion waits 800 ms for that.
 
+## The other direction
+In takeover seed 900504 the successor made the ban, and two spools confirmed it within 300 ms. Its cut-off predecessor was still active, got no proof, and admitted the forger on 3 of 8 run seeds.
+A viewer pings the splitter that it has left, and the pong shows that this is still active. For 10 s after such a pong, a reporter now sends each proof there at once.
+`splitter_that_is_cut_off_from_its_successor_admits_no_banned_identity` passes on its 24 seeds.
+
+Rejected: a splitter that has been shown a later epoch admits nobody. It must serve again once its feed returns, which in that seed is a second before the cut ends.
+
 ## Other options and limits
 
 If no reporter has a path to the standby, no copy can reach it. That includes reporters that were admitted during the partition, whose sessions the standby lacks.
