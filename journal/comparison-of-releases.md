@@ -53,7 +53,7 @@ Two first measurements were wrong. The first byte of `watch` can be a table and 
 
 - `match end` waits for the play deadline and the final figures, and `bans pardon` for 1 s of replication. An HLS segment is whole only at the next keyframe; low-latency players start on parts.
 - The demo starts four splitters, one after another, where it had two.
-- **One small ticketed mesh costs more than in 0.2.0:** up to 12% more CPU for a viewer and 15% to 25% for the splitter, and 60% to 100% more private memory.
+- **One small ticketed mesh costs more than in 0.2.0:** up to 12% more CPU for a viewer and 10% to 25% for the splitter, and 60% to 100% more private memory.
   Such a stream is now encrypted on every path, and [mimalloc](allocator.md) holds more memory; neither share was measured here. Without tickets, one run on a busy machine gave viewers equal CPU, and 8.4 against 6.5 MiB.
   The splitter's 16 shards took 0.03 core in that run, in both releases, although only one had a team.
 
