@@ -59,6 +59,7 @@ Each entry has a problem, the options with their numbers, and what failed. Entri
 ## Joins and admission
 
 - [shorter-join](shorter-join.md): A join in four round trips
+- [first-contacts](first-contacts.md): Newcomers start at random edges, and not at the sealer
 - [probing-before-a-join](probing-before-a-join.md): A datagram redirects a newcomer before any handshake
 - [handshake-gate](handshake-gate.md): Refusing joins before the handshake
 - [placement-by-prefix](placement-by-prefix.md): Teams and limits by address prefix, without tickets
