@@ -35,7 +35,7 @@ NAME_PATTERN = r"[a-z0-9](?:[a-z0-9._-]{0,62}[a-z0-9])?"
 PROOF_NAME_PATTERN = rf"(?:{NAME_PATTERN})?(?:~[1-5])?"
 LINK_PATTERN = (
     rf"proofcast://{ADDRESS_PATTERN}(?:,{ADDRESS_PATTERN}){{0,63}}"
-    rf"/([0-9a-fA-F]{{64}})(?:/{NAME_PATTERN})?/*"
+    rf"/([0-9a-fA-F]{{64}})(?:/{NAME_PATTERN})?/*(?:#\S*)?"
 )
 
 

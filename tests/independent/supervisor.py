@@ -14,6 +14,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+# An admin port off loopback needs a token. Other ports ignore it.
+ADMIN_TOKEN = "token-of-a-private-test-network"
+AUTHORIZATION = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
+
 
 @dataclass
 class Process:
@@ -31,7 +35,7 @@ class Process:
         try:
             connection = http.client.HTTPConnection(self.http_address, timeout=timeout_s)
             with contextlib.closing(connection):
-                connection.request("POST" if body else "GET", path, body)
+                connection.request("POST" if body else "GET", path, body, AUTHORIZATION)
                 return dict(json.load(connection.getresponse()))
         except (OSError, ValueError, http.client.HTTPException):
             return {}
