@@ -5,6 +5,9 @@ use proofcast_proto::{PeerId, Slot, Time};
 
 use super::peer::Peer;
 
+/// The hello times of this many slots fill two cache lines.
+const HELLO_GROUP_SIZE: usize = 16;
+
 #[derive(Default)]
 pub(super) struct PeerIndex {
     /// In ascending order.
@@ -13,6 +16,10 @@ pub(super) struct PeerIndex {
     neighbors: Vec<Neighbor>,
     /// By slot. [`Time::MAX`] for a vacant one.
     hello_times: Vec<Time>,
+    /// The earliest of each [`HELLO_GROUP_SIZE`] of `hello_times`.
+    group_hello_times: Vec<Time>,
+    /// Whether the teammate gets the viewer's bursts to the mesh, by slot.
+    burst_flags: Vec<bool>,
     /// The first byte of each peer ID, by slot.
     id_prefixes: Vec<u8>,
 }
@@ -36,8 +43,27 @@ impl PeerIndex {
         &self.neighbors
     }
 
-    pub fn hello_times(&self) -> &[Time] {
-        &self.hello_times
+    /// Returns the indices of the slots whose hello is due, in ascending order.
+    pub fn list_due_hellos(&self, now: Time) -> Vec<usize> {
+        (self.group_hello_times.iter().enumerate())
+            .filter(|(_, time)| now >= **time)
+            .flat_map(|(group, _)| self.list_group_indices(group))
+            .filter(|index| now >= self.hello_times[*index])
+            .collect()
+    }
+
+    pub fn get_next_hello_time(&self) -> Time {
+        (self.group_hello_times.iter().copied()).fold(Time::MAX, Time::min)
+    }
+
+    /// Yields the recipients of the viewer's bursts to the mesh, in ascending order.
+    pub fn list_burst_slots(&self) -> impl Iterator<Item = Slot> {
+        (self.burst_flags.iter().zip(0..=u16::MAX))
+            .filter_map(|(accepts_bursts, index)| accepts_bursts.then_some(Slot(index)))
+    }
+
+    fn list_group_indices(&self, group: usize) -> std::ops::Range<usize> {
+        group * HELLO_GROUP_SIZE..self.hello_times.len().min((group + 1) * HELLO_GROUP_SIZE)
     }
 
     /// Yields the slots that may have `peer_id`.
@@ -52,8 +78,14 @@ impl PeerIndex {
         if index >= self.hello_times.len() {
             self.hello_times.resize(index + 1, Time::MAX);
             self.id_prefixes.resize(index + 1, 0);
+            self.burst_flags.resize(index + 1, false);
+            (self.group_hello_times).resize(index / HELLO_GROUP_SIZE + 1, Time::MAX);
         }
         self.hello_times[index] = peer.map_or(Time::MAX, Peer::next_hello_at);
+        let group = index / HELLO_GROUP_SIZE;
+        let group_times = &self.hello_times[self.list_group_indices(group)];
+        self.group_hello_times[group] = group_times.iter().copied().fold(Time::MAX, Time::min);
+        self.burst_flags[index] = peer.is_some_and(Peer::accepts_bursts);
         self.id_prefixes[index] = peer.map_or(0, |peer| peer.entry().peer_id.0[0]);
         let neighbor = peer.and_then(|peer| {
             Some(Neighbor {
@@ -86,6 +118,7 @@ impl super::PeerTable {
         set.set_peers(&self.peers);
         set.add_value(self.index.neighbors());
         set.add_value(self.index.neighbor_slots());
+        set.add_value(&self.index.group_hello_times[..]);
     }
 
     pub fn get_peer_range(&self, slot: Slot) -> Option<std::ops::Range<usize>> {

@@ -162,10 +162,7 @@ impl PeerTable {
     /// Returns the teammates that a burst to `slice` goes to.
     pub fn list_recipients(&self, slice: Slice) -> Vec<Slot> {
         let mut slots = match slice.scope {
-            Scope::Mesh => Vec::from_iter(
-                self.list_slots()
-                    .filter(|slot| self.get_peer(*slot).is_some_and(Peer::accepts_bursts)),
-            ),
+            Scope::Mesh => Vec::from_iter(self.index.list_burst_slots()),
             Scope::Stripe | Scope::Neighbors => self.list_reachable_neighbors().collect(),
         };
         slots.retain(|slot| slice.contains(*slot));
@@ -369,18 +366,17 @@ impl PeerTable {
             return Vec::new();
         }
         let (mut hellos, mut silent_neighbors) = (Vec::new(), Vec::new());
-        let mut next_hello_at = now + KEEPALIVE_INTERVAL;
         let first_index = random.random_range(0..self.peers.len());
+        let mut due_indices = self.index.list_due_hellos(now);
+        let earlier_count = due_indices.partition_point(|index| *index < first_index);
+        due_indices.rotate_left(earlier_count);
         // The neighbors come first, because a new member's first blocks depend on them.
-        let neighbor_indices =
-            Vec::from_iter(self.neighbor_slots().iter().map(|slot| usize::from(slot.0)));
-        for index in neighbor_indices
-            .into_iter()
-            .chain(first_index..self.peers.len())
-            .chain(0..first_index)
-        {
-            if now >= self.index.hello_times()[index]
-                && hellos.len() < self.hellos_per_tick
+        due_indices.sort_by_key(|index| {
+            let rank = self.neighbor_slots().binary_search(&Slot(*index as u16));
+            rank.unwrap_or(usize::MAX)
+        });
+        for index in due_indices {
+            if hellos.len() < self.hellos_per_tick
                 && let Some(peer) = &mut self.peers[index]
             {
                 let slot = Slot(index as u16);
@@ -406,8 +402,8 @@ impl PeerTable {
                 }
                 self.index.update_slot(slot, Some(peer));
             }
-            next_hello_at = next_hello_at.min(self.index.hello_times()[index]);
         }
+        let next_hello_at = (self.index.get_next_hello_time()).min(now + KEEPALIVE_INTERVAL);
         self.timers.set_deadline(Timer::Hello, next_hello_at);
         if !silent_neighbors.is_empty() {
             hellos.push((Recipient::Splitter, Signal::Unreachable(silent_neighbors)));
