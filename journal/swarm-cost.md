@@ -92,6 +92,67 @@ in long runs, because it scans its samples and the lab's source has no timestamp
 
 A history grows by about 0.65 MB a second for a team, and `xz` leaves a fifth of it. That was not changed, because histories are checked where they are written.
 
+## Third pass: two teams on a machine
+
+### Problem
+
+200,000 viewers on 200 machines of 8 cores need two teams on each, and a team took 2.75 cores there. The aim was 1.5 at peak.
+By source line, most of the profile was still single loads of 200 to 350 ns, each waiting for the one before.
+
+### Changes
+
+Pairs ran side by side on a Xeon with a load of 60 to 200 on 32 cores, with `scenarios/full_size.toml` shortened to 70 s. Where no pair isolates a change,
+the table has its share of the profile before and after. The later profile also has huge pages, and a smaller total.
+
+| Change | Gain by itself |
+|---|---|
+| `scripts/fleet` gives its swarms huge pages | 2.12 to 1.88 cores |
+| After each tick a viewer lists the addresses that it will read, and the driver prefetches all at the next wakeup. It does the same for the sender and the block of each datagram in a batch, and for a burst's next recipient. | The sender's `Peer` 4.4% to under 0.4%; `handle_content` 3.3% to 1.6%; the prefetches cost 2.6% |
+| A thread reuses the packets that it has delivered, a mailbox holds 17 without a list on the heap, and both are prefetched | Receiving 4.8% to 2.9%; mailboxes and NATs 3.0% to about 1.5% |
+| A Bloom filter before the search of the payload samples (real viewers and sealers too, without timestamps) | 2.1% to 1.1% |
+| X25519 by AWS-LC (real viewers too) | Curve arithmetic without signing about 5.5% to 3.5% |
+| The supplier search has no branch or division (real viewers too) | Not isolated. It had 12% of a swarm that lacked CPU. `sim` of 100 bounded viewers did not get faster. |
+| The history is written by the main thread | None expected on an idle disk. A write held a lock that every viewer needs. |
+| These six together, with huge pages on both sides | 2.12 to 1.83 cores |
+| Later, an index of due hellos and of a burst's recipients (real viewers too) | Not timed. The two scans had 2.2% of the profile. |
+
+`sim` printed the same report before and after the six, for a mesh and a bounded team of 100.
+
+### Result
+
+The command of the second pass with `--threads 8`, a mesh and a bounded team at once, three alternating runs on an idle AMD EPYC machine. The newer commit has huge pages, and other changes of delivery.
+
+| Team of 500 | 50a56783: cores; MiB | 537916e4 | Target |
+|---|---|---|---|
+| Mesh | 2.53, 2.69, 2.89; 614 | 2.17, 2.22, 2.23; 750 | 1.5, missed |
+| Bounded | 3.18, 3.31, 3.49; 570 | 2.78, 2.79, 2.96; 700 | 1.5, missed |
+
+On the fleet's machines a team took 1.8 to 2.8 cores, and two fitted one machine ([the runs](full-size-runs.md)).
+
+### Wrong guesses, and what was not built
+
+- I estimated 25% for the prefetches, and all six changes gave 14%. `SourceTable::find_record` kept its 1.5% with its table prefetched, so it is probably mispredicted branches.
+- Sending a burst ahead of the clock would save wakeups, but the pacer already sends 8 ms at a time.
+- Batches need no change to grow in a late process: the driver reads up to 512 datagrams before it runs one tick.
+- Work stealing was not built. It would end the locality of the threads' tables, and a team on a machine that lost 38% of its CPU played without an error.
+- Computing all shared secrets before the start would save about 5%, for an estimated 40 core-seconds a team.
+- A profile-guided build was started and not finished: the busy machine took 10 minutes for the instrumented build alone.
+
+### What stands in the way
+
+Copies and comparisons take 8%, MACs 5%, curves 5%, the allocator 4% and the kernel about 10%. No other function has 3%.
+All teams follow one source, so those of a machine probably need its cores at the same moments: timers fired up to 45 ms late at p99 with two teams, and 2 to 8 ms with one.
+
+## 400 teams
+
+| What grew with the site | Change |
+|---|---|
+| A link lists 64 splitters, so the traffic and blocks of the others were not recorded | The swarm takes all addresses from `--config`. |
+| An identity takes as many attempts as its region has teams, and a forger derived its next one on a thread with 60 other viewers | All are derived before the start, on every thread. |
+| Each check read the whole ban log: an estimated 13 MB for 200,000 bans, or 5 GB from two etcd members | `lab list-bans` reads it once in each region, and a host fetches 15 bytes a ban. Proofs still come from the store. |
+
+Looking up only a team's own identities would need no file, but the store has a ban's time only in the log, and such a lookup would miss a ban without a proof.
+
 ## Slow machines
 
 Scheduling lags were pooled over all histories, so one slow machine among 200 moved no percentile. Each history is now judged by itself and named in the report.
