@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use proofcast_proto::Time;
 
+use super::expulsion::AdmissionAfterBan;
 use super::{Checker, Scope};
 use crate::history::Event;
 use crate::plan::Node;
@@ -167,6 +168,7 @@ impl Checker<'_> {
                 ),
             });
         }
+        events.extend(self.expulsions.admissions.iter().map(describe_admission));
         events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         events
     }
@@ -206,5 +208,39 @@ impl Checker<'_> {
         }
         totals.retain(|_, count| *count > 0);
         totals
+    }
+}
+
+fn describe_admission(admission: &AdmissionAfterBan) -> NotableEvent {
+    let format_time = |time: Option<Time>| {
+        time.map_or("never".into(), |time| {
+            format!("at {:.3} s", convert_to_seconds(time))
+        })
+    };
+    let AdmissionAfterBan { peer_id, node, .. } = admission;
+    let verdict = match admission.is_violation {
+        true => "banned admission",
+        false => "admission while an unconfirmed ban may be in transit (not counted)",
+    };
+    let action = match admission.welcome {
+        Some(welcome) => format!(
+            "{node} sends a join as {peer_id}, and has a welcome from {} (generation {}) {}",
+            welcome.splitter_address,
+            welcome.generation.0,
+            format_time(Some(welcome.received_at)),
+        ),
+        None => format!("{node} admits {peer_id}"),
+    };
+    let expulsion =
+        (admission.expelled_at).map(|at| format!(", expelled {}", format_time(Some(at))));
+    NotableEvent {
+        at_s: convert_to_seconds(admission.at),
+        is_fault: false,
+        description: format!(
+            "{verdict}: {action}; banned {}, confirmed {}{}",
+            format_time(admission.banned_at),
+            format_time(admission.confirmed_at),
+            expulsion.unwrap_or_default(),
+        ),
     }
 }

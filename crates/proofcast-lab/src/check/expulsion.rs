@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_proto::{Epoch, PeerId, Proof, Time};
+use proofcast_proto::{PeerId, Proof, Time};
 
 use super::audience::RECOVERY_TIME;
-use crate::history::{Event, Record};
+use super::generations::GenerationLog;
+use crate::history::{Event, ObservedWelcome, Record};
 use crate::plan::{Node, PeerPlan, Plan};
 use crate::scenario::{ExpectedOutcome, FaultKind};
 use crate::time::convert_to_time;
@@ -21,7 +22,8 @@ pub(super) struct Expulsions {
     pub timings: Vec<ExpulsionTiming>,
     pub missed_count: u64,
     pub wrongful_count: u64,
-    pub banned_admission_count: u64,
+    /// The admissions of identities that some host had banned.
+    pub admissions: Vec<AdmissionAfterBan>,
     /// `None` if the history does not list the store.
     pub lost_ban_count: Option<u64>,
     pub has_exposed_forger: bool,
@@ -38,6 +40,21 @@ pub(super) struct ExpulsionTiming {
     pub last_member: Option<Node>,
 }
 
+/// The admission of an identity that some host had banned, with the steps of that ban.
+pub(super) struct AdmissionAfterBan {
+    pub peer_id: PeerId,
+    /// The admitting host, or the peer if that recorded a `welcome`.
+    pub node: Node,
+    /// With a `welcome`, the time of its join.
+    pub at: Time,
+    pub welcome: Option<ObservedWelcome>,
+    /// False if the ban may not have reached the admitting process yet.
+    pub is_violation: bool,
+    pub banned_at: Option<Time>,
+    pub confirmed_at: Option<Time>,
+    pub expelled_at: Option<Time>,
+}
+
 /// What happened to one key.
 #[derive(Default)]
 struct Identity {
@@ -47,10 +64,8 @@ struct Identity {
     /// The hosts whose current process has banned it.
     banning_hosts: BTreeSet<Node>,
     banned_at: Option<Time>,
-    /// The highest epoch that had sealed a block by `banned_at`.
-    banning_epoch: Option<Epoch>,
     expelled_at: Option<Time>,
-    is_confirmed: bool,
+    confirmed_at: Option<Time>,
     has_valid_proof: bool,
     has_invalid_proof: bool,
     /// When it was on each honest peer's roster.
@@ -62,7 +77,7 @@ impl Expulsions {
     pub fn new(plan: &Plan, records: &[Record]) -> Self {
         let mut result = Self::default();
         let mut identities = BTreeMap::<PeerId, Identity>::new();
-        let (mut stored_bans, mut highest_epoch) = (None, None);
+        let (mut stored_bans, generations) = (None, GenerationLog::new(records));
         for record in records {
             match &record.event {
                 Event::StoreListed { banned_peers } => {
@@ -75,21 +90,11 @@ impl Expulsions {
                         identity.banning_hosts.retain(|host| *host != record.node)
                     });
                 }
-                Event::Admitted { peer_id, .. } => {
-                    let is_banned = identities
-                        .get(peer_id)
-                        .is_some_and(|identity| identity.is_banned_at(record.node));
-                    result.banned_admission_count += u64::from(is_banned);
-                }
-                Event::Welcomed { peer_id, epoch } => {
-                    // The host is unknown, but each epoch belongs to one process.
-                    let is_banned = identities.get(peer_id).is_some_and(|identity| {
-                        identity.is_banned_at(record.node) || identity.banning_epoch == Some(*epoch)
-                    });
-                    result.banned_admission_count += u64::from(is_banned);
-                }
-                Event::BlockSealed { block, .. } => {
-                    highest_epoch = highest_epoch.max(Some(block.epoch()))
+                Event::Admitted { peer_id, .. } | Event::Welcomed { peer_id, .. } => {
+                    let identity = identities.get(peer_id);
+                    (result.admissions).extend(identity.and_then(|identity| {
+                        identity.judge_admission(*peer_id, record, &generations)
+                    }));
                 }
                 Event::Started { peer_id }
                 | Event::ForgeryReceived { peer_id, .. }
@@ -100,20 +105,34 @@ impl Expulsions {
                 | Event::Expelled { peer_id } => identities
                     .entry(*peer_id)
                     .or_default()
-                    .apply_record(plan, record, highest_epoch),
+                    .apply_record(plan, record),
                 _ => {}
             }
+        }
+        for admission in &mut result.admissions {
+            let identity = &identities[&admission.peer_id];
+            admission.banned_at = identity.banned_at;
+            admission.confirmed_at = identity.confirmed_at;
+            admission.expelled_at = identity.expelled_at;
         }
         result.lost_ban_count = stored_bans.map(|stored| {
             identities
                 .iter()
-                .filter(|(peer_id, identity)| identity.is_confirmed && !stored.contains(peer_id))
+                .filter(|(peer_id, identity)| {
+                    identity.confirmed_at.is_some() && !stored.contains(peer_id)
+                })
                 .count() as u64
         });
         identities
             .iter()
             .for_each(|(peer_id, identity)| result.judge_identity(plan, peer_id, identity));
         result
+    }
+
+    pub fn count_banned_admissions(&self) -> usize {
+        (self.admissions.iter())
+            .filter(|admission| admission.is_violation)
+            .count()
     }
 
     fn judge_identity(&mut self, plan: &Plan, peer_id: &PeerId, identity: &Identity) {
@@ -125,7 +144,7 @@ impl Expulsions {
             None if plan.is_honest(peer_id) => ExpectedOutcome::NotExpelled,
             None => ExpectedOutcome::Unspecified,
         };
-        let is_banned = identity.banned_at.is_some() || identity.is_confirmed;
+        let is_banned = identity.banned_at.is_some() || identity.confirmed_at.is_some();
         let is_wrongful = if is_banned {
             expected == ExpectedOutcome::NotExpelled
                 || identity.has_invalid_proof
@@ -145,7 +164,7 @@ impl Expulsions {
 }
 
 impl Identity {
-    fn apply_record(&mut self, plan: &Plan, record: &Record, highest_epoch: Option<Epoch>) {
+    fn apply_record(&mut self, plan: &Plan, record: &Record) {
         let keep_first = |time: &mut Option<Time>| *time = time.or(Some(record.at));
         match (record.node, &record.event) {
             (Node::Peer(index), Event::Started { .. }) => self.peer_index = Some(index),
@@ -165,7 +184,6 @@ impl Identity {
             }
             (host, Event::Banned { peer_id, proof }) => {
                 keep_first(&mut self.banned_at);
-                self.banning_epoch = self.banning_epoch.or(highest_epoch);
                 self.banning_hosts.insert(host);
                 let verdict = Proof::from_bytes(proof).and_then(|proof| proof.verify(plan.stream));
                 let is_valid = verdict.is_ok_and(|verdict| verdict.guilty_peer == *peer_id);
@@ -173,15 +191,39 @@ impl Identity {
                 // A core node sends an edge only the key of a ban that another node has proven.
                 self.has_invalid_proof |= !is_valid && !proof.is_empty();
             }
-            (_, Event::BanConfirmed { .. }) => self.is_confirmed = true,
+            (_, Event::BanConfirmed { .. }) => keep_first(&mut self.confirmed_at),
             (_, Event::Expelled { .. }) => keep_first(&mut self.expelled_at),
             _ => {}
         }
     }
 
     /// A ban binds the host that holds it at once, and every host once it is durable or acted on.
-    fn is_banned_at(&self, host: Node) -> bool {
-        self.is_confirmed || self.expelled_at.is_some() || self.banning_hosts.contains(&host)
+    /// Returns `None` if no host had banned the identity before `record`.
+    fn judge_admission(
+        &self,
+        peer_id: PeerId,
+        record: &Record,
+        generations: &GenerationLog,
+    ) -> Option<AdmissionAfterBan> {
+        let binds_every_host = self.confirmed_at.or(self.expelled_at).is_some();
+        let welcome = match &record.event {
+            Event::Welcomed { welcome, .. } => Some(**welcome),
+            _ => None,
+        };
+        let holds_ban = match welcome.zip(self.banned_at) {
+            Some((welcome, at)) => generations.holds_ban(welcome.generation, at),
+            None => self.banning_hosts.contains(&record.node),
+        };
+        (binds_every_host || self.banned_at.is_some()).then_some(AdmissionAfterBan {
+            peer_id,
+            node: record.node,
+            at: record.at,
+            welcome,
+            is_violation: binds_every_host || holds_ban,
+            banned_at: None,
+            confirmed_at: None,
+            expelled_at: None,
+        })
     }
 
     /// Finds when the splitter and every reachable honest member had dropped the identity, or else

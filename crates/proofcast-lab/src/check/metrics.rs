@@ -78,7 +78,7 @@ impl Checker<'_> {
             ),
             (
                 BannedAdmissionCount,
-                Some(expulsions.banned_admission_count as f64),
+                Some(expulsions.count_banned_admissions() as f64),
             ),
             (
                 LostBanCount,

@@ -8,6 +8,7 @@ mod diagnostics;
 mod durability;
 mod expulsion;
 mod failover;
+mod generations;
 mod metrics;
 mod overload;
 #[cfg(test)]

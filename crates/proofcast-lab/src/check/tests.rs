@@ -4,20 +4,23 @@ use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use proofcast_proto::{BlockId, ChunkNumber, Epoch, PeerId};
+use proofcast_proto::{BlockId, ChunkNumber, Epoch, Generation, PeerId};
 use proofcast_viewer::ViewerEvent;
 
 use super::*;
-use crate::history::{Latency, ViewerRecorder};
+use crate::history::{Latency, ObservedWelcome, ViewerRecorder};
 use crate::plan::Node;
 use crate::scenario::Metric::*;
 use crate::scenario::Scenario;
 use crate::sim::simulate_plan;
-use crate::time::SECOND;
+use crate::time::{SECOND, convert_to_seconds};
 
 const VIEWER_INDEX: usize = 1;
 const VIEWER: Node = Node::Peer(VIEWER_INDEX);
 const STANDBY: Node = Node::Host(1);
+/// Generations are random, so the later one may be the lower.
+const FIRST_GENERATION: Generation = Generation(7);
+const SECOND_GENERATION: Generation = Generation(3);
 
 /// A forger is expelled at 3 s, and the active host loses power at 10 s.
 static RUN: LazyLock<Run> = LazyLock::new(|| {
@@ -109,7 +112,7 @@ fn promise_2_fails_without_a_ban() {
 
 #[test]
 fn unpunished_forgery_counts_unless_the_viewer_held_the_chunk() {
-    let held = BlockId::new(get_ban().1, 5);
+    let held = BlockId::new(get_first_epoch(), 5);
     for (block_offset, expected) in [(0, 0.0), (1, 1.0), (10_000, 1.0), (1 << 20, 1.0)] {
         let mut recorder = ViewerRecorder::new(&RUN.plan, &RUN.source, VIEWER_INDEX);
         let number = held.get_chunk_number(0);
@@ -145,27 +148,50 @@ fn promise_2_fails_if_a_standby_admits_the_forger() {
 
 #[test]
 fn welcome_counts_only_if_its_join_was_sent_after_the_ban() {
-    let (banned_at, epoch) = get_ban();
-    let records = append_welcome(banned_at - Duration::from_micros(1), epoch);
+    let banned_at = get_ban_time();
+    let records = append_welcome(banned_at - Duration::from_micros(1), FIRST_GENERATION);
     assert_eq!(check_records(records).verdict, Verdict::Pass);
-    let records = append_welcome(banned_at + Duration::from_micros(1), epoch);
+    let records = append_welcome(banned_at + Duration::from_micros(1), FIRST_GENERATION);
     assert_eq!(get_failed_value(records, BannedAdmissionCount), 1.0);
 }
 
 #[test]
-fn unconfirmed_ban_binds_the_welcomes_of_its_own_epoch_only() {
-    let (banned_at, epoch) = get_ban();
-    let successor = Epoch(epoch.0 + 1);
-    let records = append_welcome(banned_at + SECOND, successor);
-    assert_eq!(get_failed_value(records, BannedAdmissionCount), 1.0);
-    for (epoch, expected) in [(epoch, 1.0), (successor, 0.0)] {
-        let mut records = append_welcome(banned_at + SECOND, epoch);
-        records.retain(|record| {
-            !matches!(
-                record.event,
-                Event::BanConfirmed { .. } | Event::Expelled { .. }
-            )
-        });
+fn unconfirmed_ban_binds_the_welcomes_of_the_process_that_served_alone() {
+    let count_admissions = |other_welcomes, generation| {
+        check_unconfirmed_ban(other_welcomes, generation).metrics[&BannedAdmissionCount]
+    };
+    // No takeover, or one after the ban.
+    assert_eq!(count_admissions(&[], FIRST_GENERATION), 1.0);
+    assert_eq!(count_admissions(&[], SECOND_GENERATION), 0.0);
+    assert_eq!(
+        count_admissions(&[(0.5, SECOND_GENERATION)], FIRST_GENERATION),
+        1.0
+    );
+    // A takeover before the ban.
+    assert_eq!(
+        count_admissions(&[(-0.5, SECOND_GENERATION)], SECOND_GENERATION),
+        1.0
+    );
+    assert_eq!(
+        count_admissions(&[(-0.5, SECOND_GENERATION)], FIRST_GENERATION),
+        0.0
+    );
+    // The second process has handed its members back before the ban.
+    let welcomes = [(-0.9, SECOND_GENERATION), (-0.5, FIRST_GENERATION)];
+    assert_eq!(count_admissions(&welcomes, FIRST_GENERATION), 1.0);
+}
+
+#[test]
+fn unconfirmed_ban_binds_a_successor_without_a_welcome_once_its_epoch_has_begun() {
+    let epoch = get_first_epoch();
+    for (epoch_offset, expected) in [(0, 1.0), (1, 0.0)] {
+        let mut records = create_unconfirmed_history(&[], SECOND_GENERATION);
+        for record in &mut records {
+            if let Event::Welcomed { welcome, .. } = &mut record.event {
+                let is_successor = welcome.generation == SECOND_GENERATION;
+                welcome.epoch = Epoch(epoch.0 + epoch_offset + u32::from(is_successor) - 1);
+            }
+        }
         assert_eq!(
             check_records(records).metrics[&BannedAdmissionCount],
             expected
@@ -173,10 +199,59 @@ fn unconfirmed_ban_binds_the_welcomes_of_its_own_epoch_only() {
     }
 }
 
+/// Both processes pass on the same epoch, and either may have submitted the proof.
+#[test]
+fn ban_binds_two_active_splitters_from_its_confirmation() {
+    let welcomes = [
+        (-0.9, SECOND_GENERATION),
+        (-0.5, FIRST_GENERATION),
+        (0.5, SECOND_GENERATION),
+        (0.6, FIRST_GENERATION),
+    ];
+    for generation in [FIRST_GENERATION, SECOND_GENERATION] {
+        let report = check_unconfirmed_ban(&welcomes, generation);
+        assert_eq!(report.metrics[&BannedAdmissionCount], 0.0);
+        assert!(report.to_string().contains("(not counted)"), "{report}");
+
+        let mut records = create_unconfirmed_history(&welcomes, generation);
+        records.push(Record {
+            at: get_ban_time() + SECOND - Duration::from_micros(1),
+            node: VIEWER,
+            event: Event::BanConfirmed {
+                peer_id: get_forger(),
+            },
+        });
+        assert_eq!(get_failed_value(records, BannedAdmissionCount), 1.0);
+    }
+}
+
+#[test]
+fn report_lists_a_banned_admission_with_its_host_and_times() {
+    let (peer_id, banned_at) = (get_forger(), get_ban_time());
+    let mut records = create_unconfirmed_history(&[], FIRST_GENERATION);
+    records.push(Record {
+        at: banned_at + 2 * SECOND,
+        node: VIEWER,
+        event: Event::BanConfirmed { peer_id },
+    });
+    let (report, ban_s) = (check_records(records), convert_to_seconds(banned_at));
+    let expected = format!(
+        "{:.3} s  banned admission: {} sends a join as {peer_id}, and has a welcome from 192.0.2.1:7000 (generation 7) at {:.3} s; banned at {ban_s:.3} s, confirmed at {:.3} s",
+        ban_s + 1.0,
+        get_forger_node(),
+        ban_s + 1.05,
+        ban_s + 2.0,
+    );
+    assert!(
+        report.to_string().contains(&expected),
+        "{expected} is not in {report}"
+    );
+}
+
 #[test]
 fn promise_2_fails_if_a_join_before_the_ban_restores_the_membership() {
-    let (banned_at, epoch) = get_ban();
-    let mut records = append_welcome(banned_at - Duration::from_millis(24), epoch);
+    let banned_at = get_ban_time();
+    let mut records = append_welcome(banned_at - Duration::from_millis(24), FIRST_GENERATION);
     records.push(Record {
         at: banned_at + SECOND,
         node: VIEWER,
@@ -319,7 +394,7 @@ fn only_power_loss_pause_and_partition_exclude_missed_chunks() {
 
 #[test]
 fn member_delays_an_expulsion_unless_it_is_unreachable_when_the_others_finish() {
-    let (banned_at, _) = get_ban();
+    let banned_at = get_ban_time();
     let removal = Event::RosterChanged {
         peer_id: get_forger(),
         is_member: false,
@@ -328,7 +403,7 @@ fn member_delays_an_expulsion_unless_it_is_unreachable_when_the_others_finish() 
     records.retain(|record| record.node != VIEWER || record.event != removal);
     for (end_offset_s, is_delayed) in [(0.0, true), (2.0, false)] {
         let report = check_altered_scenario(records.clone(), |scenario| {
-            let at_s = crate::time::convert_to_seconds(banned_at) - 0.5;
+            let at_s = convert_to_seconds(banned_at) - 0.5;
             let duration_s = 0.5 + end_offset_s;
             let text = format!("kind = 'link_outage'\nat_s = {at_s}\nduration_s = {duration_s}");
             scenario.faults.push(toml::from_str(&text).unwrap());
@@ -425,28 +500,77 @@ fn get_forger() -> PeerId {
         .public_key()
 }
 
-/// Returns when and in which epoch the forger was banned.
-fn get_ban() -> (Time, Epoch) {
-    let times = RUN
-        .records
-        .iter()
-        .filter_map(|record| matches!(record.event, Event::Banned { .. }).then_some(record.at));
+fn get_forger_node() -> Node {
+    let event = Event::Started {
+        peer_id: get_forger(),
+    };
+    let start = RUN.records.iter().find(|record| record.event == event);
+    start.unwrap().node
+}
+
+fn get_first_epoch() -> Epoch {
     let epochs = RUN.records.iter().filter_map(|record| match record.event {
         Event::BlockSealed { block, .. } => Some(block.epoch()),
         _ => None,
     });
-    (times.min().unwrap(), epochs.min().unwrap())
+    epochs.min().unwrap()
 }
 
-/// Adds the forger's own record of a join that it sent `at` and that `epoch` welcomed.
-fn append_welcome(at: Time, epoch: Epoch) -> Vec<Record> {
-    let peer_id = get_forger();
-    let start = RUN
+fn get_ban_time() -> Time {
+    let times = RUN
         .records
         .iter()
-        .find(|record| record.event == Event::Started { peer_id });
-    let (node, event) = (start.unwrap().node, Event::Welcomed { peer_id, epoch });
-    [RUN.records.clone(), vec![Record { at, node, event }]].concat()
+        .filter_map(|record| matches!(record.event, Event::Banned { .. }).then_some(record.at));
+    times.min().unwrap()
+}
+
+/// Returns a peer's own record of a join that it sent `at`, and that `generation` welcomed 50 ms later.
+fn create_welcome(at: Time, (node, peer_id): (Node, PeerId), generation: Generation) -> Record {
+    let welcome = Box::new(ObservedWelcome {
+        splitter_address: ([192, 0, 2, 1], 7000).into(),
+        generation,
+        epoch: get_first_epoch(),
+        received_at: at + Duration::from_millis(50),
+    });
+    let event = Event::Welcomed { peer_id, welcome };
+    Record { at, node, event }
+}
+
+/// Adds the forger's first welcome, and one from `generation` for a join that it sent `at`.
+fn append_welcome(at: Time, generation: Generation) -> Vec<Record> {
+    let forger = (get_forger_node(), get_forger());
+    let welcomes = [(Time::ZERO, FIRST_GENERATION), (at, generation)]
+        .map(|(at, generation)| create_welcome(at, forger, generation));
+    [RUN.records.clone(), welcomes.into()].concat()
+}
+
+/// The ban is neither confirmed nor acted on, and `generation` welcomes the forger 1 s after it.
+/// An honest viewer gets `other_welcomes`, each with its join's offset from the ban in seconds.
+fn create_unconfirmed_history(
+    other_welcomes: &[(f64, Generation)],
+    generation: Generation,
+) -> Vec<Record> {
+    let banned_at = get_ban_time();
+    let mut records = append_welcome(banned_at + SECOND, generation);
+    records.retain(|record| {
+        !matches!(
+            record.event,
+            Event::BanConfirmed { .. } | Event::Expelled { .. }
+        )
+    });
+    let viewer = (
+        VIEWER,
+        RUN.plan.create_identity(VIEWER_INDEX, 0).public_key(),
+    );
+    records.extend(other_welcomes.iter().map(|(offset_s, generation)| {
+        let at = convert_to_time(convert_to_seconds(banned_at) + offset_s);
+        create_welcome(at, viewer, *generation)
+    }));
+    records
+}
+
+fn check_unconfirmed_ban(other_welcomes: &[(f64, Generation)], generation: Generation) -> Report {
+    check_records(create_unconfirmed_history(other_welcomes, generation))
 }
 
 fn append_event(node: Node, event: Event) -> Vec<Record> {

@@ -4,10 +4,13 @@
 mod viewer;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::{BlockId, ChunkNumber, Epoch, Manifest, PeerId, RenditionIndex, Time};
+use proofcast_proto::{
+    BlockId, ChunkNumber, Epoch, Generation, Manifest, PeerId, RenditionIndex, Time,
+};
 use proofcast_splitter::{BanKey, DurableRecord, SplitterEvent};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +24,16 @@ pub struct Record {
     pub at: Time,
     pub node: Node,
     pub event: Event,
+}
+
+/// A welcome as its peer saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObservedWelcome {
+    pub splitter_address: SocketAddr,
+    /// Identifies the process. An epoch does not: every active splitter passes on the sealer's.
+    pub generation: Generation,
+    pub epoch: Epoch,
+    pub received_at: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +92,7 @@ pub enum Event {
     /// A splitter that keeps no history admitted the join that this peer sent at the record's time.
     Welcomed {
         peer_id: PeerId,
-        epoch: Epoch,
+        welcome: Box<ObservedWelcome>,
     },
     Moved {
         peer_id: PeerId,

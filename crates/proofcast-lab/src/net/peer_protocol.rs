@@ -140,9 +140,13 @@ impl ViewerProtocol for PeerProtocol<'_> {
     }
 
     fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
-        if let Some((sent_at, epoch)) = self.joins.handle_control(connection, &event) {
+        if let Some((sent_at, welcome)) = self
+            .joins
+            .handle_control(connection, &event, || self.context.clock.now())
+        {
             let (history, peer_id) = (&self.context.history, self.peer_id);
-            history.write_event(sent_at, self.node, Event::Welcomed { peer_id, epoch });
+            let welcome = Box::new(welcome);
+            history.write_event(sent_at, self.node, Event::Welcomed { peer_id, welcome });
         }
         self.machine
             .as_dyn_mut()

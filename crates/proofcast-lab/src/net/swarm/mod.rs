@@ -40,7 +40,7 @@ use crate::source::Source;
 use crate::time::{SECOND, convert_to_time};
 
 /// Raised with every change to the encoding of a history entry.
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 
 pub struct SwarmOptions<'a> {
     pub link: StreamLink,
