@@ -509,6 +509,20 @@ mod tests {
         assert_eq!(summary.failures, []);
     }
 
+    /// Only the store shows the restarted process that its leader runs.
+    #[test]
+    fn standby_that_restarts_during_a_cut_does_not_become_active() {
+        for seed in [4_200_040, 4_200_104, 4_200_112] {
+            let summary = run_campaign(
+                super::create_partition_scenario,
+                seed..seed + 1,
+                NonZeroUsize::MIN,
+                |_| {},
+            );
+            assert_eq!(summary.failures, []);
+        }
+    }
+
     /// A minority returns to its group's sealer at a heal.
     #[test]
     fn sealers_of_one_group_merge_without_a_stall() {

@@ -156,13 +156,17 @@ impl Cluster {
 
     fn is_first_process(&self, now: Time) -> bool {
         let (uptime, listened) = (now - self.started_at, now - self.resumed_at);
+        // As for a standby without members, a leader that only the store shows is replaced only for stranded viewers.
+        let is_leader_sufficient =
+            self.is_leader_recorded(now) && self.acceptance_counts.stranded_newcomer_count == 0;
         let is_ruled_out = |index| match self.servers.get_heartbeat(now, index) {
             Some(Heartbeat {
                 standby: Some(state),
                 ..
             }) => listened.min(state.leader_silence) >= TAKEOVER_TIMEOUT,
             Some(other) => other.uptime < uptime || listened >= TAKEOVER_TIMEOUT,
-            None => self.servers.has_refused(index) || listened >= DISCOVERY_TIMEOUT,
+            None if self.servers.has_refused(index) => true,
+            None => listened >= DISCOVERY_TIMEOUT && !is_leader_sufficient,
         };
         self.config.list_other_servers().all(is_ruled_out)
     }
