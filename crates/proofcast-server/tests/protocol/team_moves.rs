@@ -197,6 +197,21 @@ fn team_stays_whole_when_its_first_host_answers_late() {
     assert_eq!(list_team_sizes(&network, &[0, 4]), [14]);
 }
 
+/// Its teammates supply it until they have compared their rosters, and it learns of no expulsion meanwhile.
+#[test]
+fn member_that_cannot_move_joins_another_group_within_5_s_of_the_loss() {
+    let mut network = start_site(14, |_, _| {}, |_| {});
+    network.is_dropped = |datagram| {
+        datagram.source == get_viewer_address(0)
+            && matches!(datagram.message, Message::Signal(Signal::Move(_)))
+    };
+    network.viewers[0].events.clear();
+    network.stopped_indices.extend(LOST_INDICES);
+    network.run_for(4_800);
+    let mut events = network.viewers[0].events.iter();
+    assert!(events.any(|event| matches!(event, ViewerEvent::Joined { .. })));
+}
+
 #[test]
 fn viewers_without_udp_move_with_their_team() {
     let mut network = start_site(

@@ -325,12 +325,12 @@ impl Connector {
     pub fn widen_search(
         &mut self,
         now: Time,
-        manifest_received_at: Time,
+        group_heard_at: Time,
         own_addresses: impl Iterator<Item = SocketAddr>,
     ) {
         if let Some(search) = &mut self.search
             && !(search.is_wide || search.is_trial)
-            && now - search.start_at.min(manifest_received_at) >= MAX_TAKEOVER_DELAY
+            && now - search.start_at.min(group_heard_at) >= MAX_TAKEOVER_DELAY
         {
             search.is_wide = true;
             search.is_urgent = false;

@@ -35,7 +35,7 @@ impl SplitterSession {
             self.connector.start_search(now, addresses, true);
         }
         self.connector
-            .widen_search(now, paths.manifest_received_at(), paths.list_addresses());
+            .widen_search(now, paths.find_last_sign_of_group(), paths.list_addresses());
         let has_connection = self.connector.current_id().is_some();
         if lacks_standby || (paths.is_tunneled() && !(is_healthy && has_connection)) {
             self.connector.mark_search_urgent();

@@ -32,6 +32,17 @@ impl SplitterPaths {
         self.get_active_state(now) == ActiveState::Silent
     }
 
+    /// Returns when the viewer last had a sign that its group works. While every splitter of the group ignores its
+    /// pings, manifests are none: they may come from a cache, or from teammates that have moved without it.
+    pub fn find_last_sign_of_group(&self) -> Time {
+        let is_group_silent = !(self.is_tunneled() || self.is_splitter_busy())
+            && self.paths.iter().all(|path| path.unanswered_count > 1);
+        (self.pong_awaited_since.filter(|_| is_group_silent))
+            .map_or(self.manifest_received_at, |since| {
+                since.min(self.manifest_received_at)
+            })
+    }
+
     /// Returns whether to follow a splitter that takes over without the active one's consent.
     pub fn accepts_takeover(&self, now: Time) -> bool {
         self.is_active_quiet(now) || self.get_active_state(now) != ActiveState::Serving
