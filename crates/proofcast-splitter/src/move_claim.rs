@@ -3,6 +3,7 @@
 use proofcast_proto::Slot;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::home_teams::Bucket;
 use crate::record::MemberRecord;
 
 /// The hash of a group's name.
@@ -23,6 +24,8 @@ pub struct MoveClaim {
     /// The first of these that lives and has room hosts the team.
     pub hosts: Vec<GroupId>,
     pub team_size: usize,
+    /// `None` unless the team is open, and the hash of the member's identity or account selects its team.
+    pub bucket: Option<Bucket>,
     pub slot: Slot,
     pub issued_at_unix_s: u64,
     pub record: MemberRecord,

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use proofcast_splitter::{Command, SplitterEvent, compute_placement};
+use proofcast_splitter::{Command, Limits, SplitterEvent, compute_placement};
+use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{ViewerEvent, ViewerProtocol};
 
 use crate::network::*;
@@ -18,11 +19,17 @@ fn get_address(index: usize) -> SocketAddr {
 /// Returns a site of a core group in no region, whose processes are 0 and 1, and one edge for each of
 /// `edge_names`. An edge's name begins with its region.
 fn start_site(edge_names: &[&'static str], team_capacity: u32, max_team_count: u32) -> Network {
+    start_configured_site(edge_names, |limits| {
+        (limits.team_capacity, limits.max_team_count) = (team_capacity, max_team_count)
+    })
+}
+
+fn start_configured_site(edge_names: &[&'static str], configure: impl Fn(&mut Limits)) -> Network {
     let edges = edge_names.iter().map(|name| (*name, 1, false));
     let groups = Vec::from_iter([("core", 2, true)].into_iter().chain(edges));
     let mut network = Network::create_configured_site(1, &groups, |config| {
         let limits = &mut config.limits;
-        (limits.team_capacity, limits.max_team_count) = (team_capacity, max_team_count);
+        configure(limits);
         limits.prefix_fairness = false;
         for (index, region) in REGION_NAMES.into_iter().enumerate() {
             let (regions, name) = (&mut config.regions, region.parse().unwrap());
@@ -197,6 +204,61 @@ fn teams_of_a_lost_site_with_many_groups_move_whole() {
     let mut events = network.viewers.iter().flat_map(|node| &node.events);
     assert!(!events.any(|event| matches!(event, ViewerEvent::Connect { .. })));
     assert_local_traffic(&mut network);
+}
+
+#[test]
+fn newcomers_of_a_lost_region_enter_the_teams_that_their_hashes_select_wherever_those_are_hosted() {
+    let edges = ["east1", "east2", "west1", "west2"];
+    let mut network = start_configured_site(&edges, |limits| {
+        (
+            limits.team_capacity,
+            limits.min_team_count,
+            limits.max_team_count,
+        ) = (40, 2, 8);
+    });
+    network.get_connection_address = |_| get_address(0);
+    network.add_viewers(56);
+    network.run_for(6_000);
+    network.stopped_indices.extend([4, 5]);
+    network.splitter_events.clear();
+    // The first six join while the teams are arriving.
+    for delay_ms in [1_500, 3_000] {
+        network.run_for(delay_ms);
+        network.add_viewers(6);
+    }
+    network.run_for(4_000);
+    let config = &network.splitter_configs[2];
+    let compute_home = |peer_id| {
+        let (names, address) = (["west1", "west2"], get_address(0).ip());
+        compute_placement(
+            &config.placement_secret,
+            &config.regions,
+            names,
+            address,
+            peer_id,
+            None,
+            2,
+        )
+    };
+    let homes =
+        Vec::from_iter((0..68).map(|index| compute_home(create_identity(index).public_key())));
+    for (index, node) in network.viewers.iter().enumerate() {
+        let teammates = Vec::from_iter(
+            node.viewer
+                .list_teammates()
+                .map(|(_, entry)| compute_home(entry.peer_id)),
+        );
+        assert!(teammates.len() >= 7, "viewer {index}");
+        assert!(
+            teammates.iter().all(|home| *home == homes[index]),
+            "viewer {index}"
+        );
+    }
+    assert_eq!(list_teams(&network).len(), 4, "{:?}", list_teams(&network));
+    let first_members = Vec::from_iter((0..56).map(|index| create_identity(index).public_key()));
+    assert!(!network.splitter_events.iter().any(
+        |event| matches!(event, SplitterEvent::Moved { peer_id, .. } if first_members.contains(peer_id))
+    ));
 }
 
 #[test]

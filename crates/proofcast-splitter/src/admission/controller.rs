@@ -14,7 +14,7 @@ use proofcast_proto::{
 use super::account_checker::AccountChecker;
 use super::bans::{Backoff, BanDebts};
 use super::connection_table::Connection;
-use super::directory::Directory;
+use super::directory::{Directory, HomeFilter};
 use super::join_limiter::JoinLimiter;
 use super::member_table::{MemberTable, RelaySource};
 use super::placement::{compute_placement_hash, get_group_key};
@@ -205,6 +205,12 @@ impl AdmissionController {
                             applicant.region,
                             get_group_key(peer_id, applicant.account, applicant.placement_hash),
                         ),
+                        match applicant.source {
+                            None if !applicant.is_monitor => {
+                                HomeFilter::Hash(applicant.placement_hash)
+                            }
+                            _ => HomeFilter::None,
+                        },
                         has_vacancy,
                         &request.join.failed_addresses,
                     )
@@ -255,7 +261,9 @@ impl AdmissionController {
             directory,
             ..
         } = conditions;
-        if let Some(addresses) = directory.select_other_group(now, viewer, has_vacancy, &[]) {
+        if let Some(addresses) =
+            directory.select_other_group(now, viewer, HomeFilter::Local, has_vacancy, &[])
+        {
             return Some(addresses);
         }
         let Service::Standby { active_index } = conditions.service else {

@@ -138,7 +138,9 @@ impl Admission {
     /// Returns whether to pass the group's status to [`Self::publish_group`] now.
     pub fn poll_publication(&mut self, now: Time) -> bool {
         let can_host = self.can_host(now);
-        if std::mem::replace(&mut self.could_host, can_host) != can_host {
+        let home_teams = (self.membership.placement()).list_home_teams(self.members());
+        let have_homes_changed = self.directory.replace_home_teams(home_teams);
+        if std::mem::replace(&mut self.could_host, can_host) != can_host || have_homes_changed {
             self.timers.set_deadline(Timer::Publish, now);
         }
         self.is_active && (self.timers).poll_periodic(Timer::Publish, now, PUBLISH_INTERVAL)
@@ -154,6 +156,7 @@ impl Admission {
             max_hosted_size: max_hosted_size * usize::from(self.can_host(now)),
             region: self.directory.own_region(),
             status,
+            home_teams: self.directory.home_teams().to_vec(),
             failure_counts: self.joins.failure_counts().clone(),
         };
         let (record, exchange) = (record.encode(), &mut self.directory.exchange);

@@ -203,6 +203,7 @@ impl Membership {
             return Err(Refusal::Overloaded);
         }
         let team_index = self.vacate_slot(now, assignment, outbox);
+        record.is_hosted = self.placement.homes.find_team_index(&record) == Some(team_index);
         self.insert_member(now, self.find_free_location(team_index), record, outbox);
         self.remote_sessions.queue_query(account, Some(session));
         if account.is_some() {
@@ -291,7 +292,7 @@ impl Membership {
     /// Runs once per tick in every role.
     pub fn expire_entries(&mut self, now: Time, outbox: &mut Outbox) {
         self.members.expire_departures(now);
-        self.placement.arrivals.expire_entries(now);
+        self.placement.expire_hosting(now, &self.members);
         for AccountQuery { account, session } in self.newcomers.poll_queries(now) {
             self.remote_sessions.queue_query(Some(account), session);
         }
@@ -363,7 +364,7 @@ impl Membership {
         let pool = self.placement.layout.find_pool(team_index);
         let record = MemberRecord {
             nonce,
-            is_hosted: false,
+            is_hosted: self.placement.homes.find_team_index(&record) == Some(team_index),
             team_region: pool.map_or(self.members.teams()[team_index].pool().region, |pool| {
                 pool.region
             }),

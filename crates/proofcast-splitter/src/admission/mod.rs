@@ -11,6 +11,7 @@ mod departure_log;
 mod directory;
 mod groups;
 mod handshake_gate;
+pub(crate) mod home_teams;
 mod join_limiter;
 mod join_processor;
 mod member_table;

@@ -10,6 +10,7 @@ use rand::Rng;
 
 use super::arrivals::TOKEN_LIFETIME;
 use super::directory::{Directory, MAX_HOST_COUNT};
+use super::home_teams::Bucket;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
 use crate::move_claim::{MoveClaim, TeamId};
 use crate::outbox::Outbox;
@@ -48,6 +49,8 @@ pub struct MoveContext<'a> {
     pub key: &'a MoveTokenKey,
     pub location: Location,
     pub team_size: usize,
+    /// The indices of the open teams of the member's pool.
+    pub open_teams: &'a [usize],
 }
 
 impl NoticeTable {
@@ -186,6 +189,13 @@ impl SentNotices {
             },
             hosts: list_hosts().0,
             team_size: context.team_size,
+            bucket: (context.open_teams.iter())
+                .position(|index| *index == location.team_index)
+                .filter(|_| record.source.is_none() && !record.is_monitor)
+                .map(|index| Bucket {
+                    index,
+                    count: context.open_teams.len(),
+                }),
             slot: location.slot,
             issued_at_unix_s: context.unix_time_s,
             record: record.clone(),

@@ -13,10 +13,11 @@ use proofcast_proto::{AccountId, PeerId, RegionName, SessionId, Slot, Time};
 use rand::Rng;
 
 use super::arrivals::Arrivals;
+use super::home_teams::{HomeTeam, HomeTeams};
 use super::member_table::MemberTable;
 use super::notice_table::NoticeTable;
 use super::shard_lags::ShardLags;
-use super::team_layout::{TeamLayout, TeamPool};
+use super::team_layout::{SPLIT_FILL_RATIO, TeamLayout, TeamPool};
 use crate::config::{Limits, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
 use crate::region_table::RegionTable;
@@ -48,6 +49,7 @@ const MIN_HOSTED_COUNT: usize = 8;
 
 pub struct Placement {
     pub arrivals: Arrivals,
+    pub homes: HomeTeams,
     pub layout: TeamLayout,
     secret: [u8; 32],
     limits: Limits,
@@ -161,6 +163,7 @@ impl Placement {
     pub fn new(config: &SplitterConfig) -> Self {
         Self {
             arrivals: Arrivals::default(),
+            homes: HomeTeams::new(config),
             secret: config.placement_secret,
             limits: config.limits.clone(),
             layout: TeamLayout::new(config),
@@ -202,6 +205,29 @@ impl Placement {
             (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
                 && !self.arrivals.contains_index(*index)
                 && !self.shard_lags.is_stalled(*index)
+        })
+    }
+
+    /// Runs once per tick. A hosted team that is being merged takes no newcomers.
+    pub fn expire_hosting(&mut self, now: Time, members: &MemberTable) {
+        self.arrivals.expire_entries(now);
+        self.homes.retain_teams(|index| {
+            self.arrivals.is_reserved(index) || is_kept_whole(&self.limits, members, index)
+        });
+    }
+
+    /// Returns the hosted teams to which other groups are to send newcomers.
+    pub fn list_home_teams(&self, members: &MemberTable) -> Vec<HomeTeam> {
+        (self.homes.list_teams())
+            .filter(|(index, _)| is_kept_whole(&self.limits, members, *index))
+            .map(|(_, team)| team.clone())
+            .collect()
+    }
+
+    /// Returns the hosted team in which `record` belongs, if that has a vacancy.
+    pub fn find_vacant_home(&self, members: &MemberTable, record: &MemberRecord) -> Option<usize> {
+        (self.homes.find_team_index(record)).filter(|index| {
+            is_kept_whole(&self.limits, members, *index) && self.has_team_vacancy(members, *index)
         })
     }
 
@@ -379,20 +405,32 @@ impl Placement {
         random: &mut impl Rng,
     ) -> Option<Assignment> {
         let (teams, team_hash) = (members.teams(), record.get_team_hash());
+        // Infinite unless hosted teams of the pool still take their own newcomers.
+        let home_count = (self.homes.list_teams())
+            .filter(|(_, team)| team.pool == record.get_pool())
+            .count();
+        let home_fill_ratio = members.count_pool_members(record.get_pool()) as f64
+            / (home_count as f64 * f64::from(self.limits.team_capacity));
         // A team that has opened beside hosted ones gets its share of their members, as after any growth.
         let fills_new_team = || {
             let hashed_index = self.list_team_choices(record.get_pool(), team_hash).next();
             members.is_mostly_hosted(record.get_pool())
+                && home_fill_ratio > 1.0
                 && self.layout.is_open(team_index)
                 && hashed_index.is_some_and(|index| teams[index].hosted_count() == 0)
         };
         if record.is_hosted
             && !fills_new_team()
-            && ((teams[team_index].hosted_count() >= MIN_HOSTED_COUNT
-                && team_index < self.limits.max_team_count as usize)
+            && (is_kept_whole(&self.limits, members, team_index)
                 || self.arrivals.is_reserved(team_index))
         {
             return None;
+        }
+        // It has joined while its team was arriving. The lower ratio keeps this from undoing `fills_new_team`.
+        if (home_fill_ratio <= SPLIT_FILL_RATIO || !members.is_mostly_hosted(record.get_pool()))
+            && let Some(index) = self.find_vacant_home(members, record)
+        {
+            return (index != team_index).then(|| Assignment::to_vacancy(index));
         }
         let is_open = self.layout.is_open(team_index);
         // A member in a team of another region leaves it for its own. A closed team's members take any.
@@ -465,6 +503,13 @@ impl Assignment {
     }
 }
 
+/// Returns whether the hosted members of the team at `team_index` stay together.
+fn is_kept_whole(limits: &Limits, members: &MemberTable, team_index: usize) -> bool {
+    team_index < limits.max_team_count as usize
+        && (members.teams().get(team_index))
+            .is_some_and(|team| team.hosted_count() >= MIN_HOSTED_COUNT)
+}
+
 /// Makes room for `session` in the team at `full_index`, by sending a random member to the one at
 /// `overflow_index`. Returns `None` if `session` may be in the latter instead: the other members of
 /// `prefix` have no larger share of it than of the full team. Overflow thus concentrates no prefix.
@@ -514,7 +559,7 @@ fn compute_keyed_hash(secret: &[u8; 32], input: &[u8]) -> u64 {
 
 /// Jump consistent hashing (Lamping and Veach): one more bucket takes an equal share of the keys
 /// from every other bucket, and no other key moves.
-fn select_bucket(mut key: u64, bucket_count: usize) -> usize {
+pub fn select_bucket(mut key: u64, bucket_count: usize) -> usize {
     let mut bucket = 0;
     loop {
         key = key.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);

@@ -12,7 +12,7 @@ use super::member_table::{MemberTable, TeamRecords};
 use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
 
 /// A team opens when the teams are this full on average, because hashing fills them unevenly.
-const SPLIT_FILL_RATIO: f64 = 0.92;
+pub const SPLIT_FILL_RATIO: f64 = 0.92;
 
 /// A team closes when the others can absorb it and stay this empty, so that the count does not oscillate.
 const MERGE_FILL_RATIO: f64 = 0.75;
@@ -198,9 +198,10 @@ impl TeamLayout {
                 .take_while(|_| newcomer_count > 0 && has_no_team && arrivals.has_reserved_team())
                 .find(|index| get_team(index).is_none() && !arrivals.contains_index(*index));
             let candidates = candidates.chain(surplus_index);
-            // A pool that has only hosted teams needs no further index.
+            // A pool that has mostly hosted teams needs no further index.
+            let prefers_hosted = indices.is_empty() || members.is_mostly_hosted(pool);
             let Some(index) =
-                candidates.min_by_key(|index| indices.is_empty() && get_team(index).is_none())
+                candidates.min_by_key(|index| prefers_hosted && get_team(index).is_none())
             else {
                 break;
             };

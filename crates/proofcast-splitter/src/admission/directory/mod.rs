@@ -14,6 +14,7 @@ pub use self::exchange::{DirectoryMessage, MAX_EDGE_RECORD_SIZE, RecordUpdate};
 use self::exchange::{Exchange, GroupReport};
 pub use self::record::{FailureCounts, GroupRecord, decode_group_status};
 use self::record::{is_of_earlier_release, is_streaming};
+use super::home_teams::HomeTeam;
 use super::placement::{Affinity, compute_group_rank, select_group};
 use crate::config::SplitterConfig;
 use crate::group_addresses::AddressVersion;
@@ -43,7 +44,19 @@ pub const MAX_HOST_COUNT: usize = 6;
 /// A team tries this many hosts of its region before the others, so that it also moves when all of those are lost.
 const LOCAL_HOST_COUNT: usize = 2;
 
+/// Which hosted teams stand in for their lost groups in the choice of a viewer's group.
+#[derive(Clone, Copy)]
+pub enum HomeFilter {
+    None,
+    /// The viewer's placement hash is unknown, so any team that this group hosts may be its own.
+    Local,
+    /// Those that this placement hash selects, at any host.
+    Hash(u64),
+}
+
 pub struct Directory {
+    /// Those that this group hosts.
+    home_teams: Vec<HomeTeam>,
     own_name: String,
     own_group: GroupId,
     own_region: Option<RegionName>,
@@ -94,6 +107,7 @@ impl Directory {
     pub fn new(config: &SplitterConfig) -> Self {
         let own_group = GroupId::from_name(&config.group_name);
         Self {
+            home_teams: Vec::new(),
             own_name: config.group_name.clone(),
             own_group,
             own_region: config.get_region(),
@@ -121,6 +135,26 @@ impl Directory {
 
     pub fn own_region(&self) -> Option<RegionName> {
         self.own_region
+    }
+
+    pub fn home_teams(&self) -> &[HomeTeam] {
+        &self.home_teams
+    }
+
+    /// Returns whether that is a change.
+    pub fn replace_home_teams(&mut self, teams: Vec<HomeTeam>) -> bool {
+        std::mem::replace(&mut self.home_teams, teams) != self.home_teams
+    }
+
+    /// Returns `None` if `claim` has no bucket, or this process has never had a record of its group.
+    pub fn create_home_team(&self, claim: &MoveClaim) -> Option<HomeTeam> {
+        let (bucket, record) = (claim.bucket?, &self.groups.get(&claim.team.group)?.record);
+        (!record.status.name.is_empty()).then(|| HomeTeam {
+            group_name: record.status.name.clone(),
+            group_region: record.region,
+            pool: claim.record.get_pool(),
+            bucket,
+        })
     }
 
     pub fn is_draining(&self) -> bool {
@@ -261,14 +295,37 @@ impl Directory {
         &self,
         now: Time,
         viewer: (Option<RegionName>, u64),
+        filter: HomeFilter,
         has_vacancy: bool,
         failed_addresses: &[SocketAddr],
     ) -> Option<Vec<SocketAddr>> {
-        let others = (self.list_redirect_targets(now))
-            .filter(|record| !record.has_any_address(failed_addresses))
-            .map(|record| (record.status.name.as_str(), record.region, Some(record)));
+        let targets = Vec::from_iter(
+            (self.list_redirect_targets(now))
+                .filter(|record| !record.has_any_address(failed_addresses)),
+        );
+        let others = (targets.iter())
+            .map(|record| (record.status.name.as_str(), record.region, Some(*record)));
+        let homes = (targets.iter())
+            .flat_map(|record| record.home_teams.iter().map(|team| (team, Some(*record))))
+            .chain((self.home_teams.iter().filter(|_| has_vacancy)).map(|team| (team, None)))
+            .filter(|(team, host)| match filter {
+                _ if team.pool.region != viewer.0 => false,
+                HomeFilter::None => false,
+                HomeFilter::Local => host.is_none(),
+                HomeFilter::Hash(hash) => team.contains_hash(hash),
+            })
+            // A group that has returned takes its newcomers itself.
+            .filter(|(team, _)| {
+                let entry = self.groups.get(&GroupId::from_name(&team.group_name));
+                team.group_name != self.own_name && !entry.is_some_and(|entry| entry.is_live(now))
+            })
+            .map(|(team, host)| (team.group_name.as_str(), team.group_region, host));
         let own = has_vacancy.then_some((self.own_name.as_str(), self.own_region, None));
-        let record = select_group(&self.placement_secret, viewer, others.chain(own))??;
+        let record = select_group(
+            &self.placement_secret,
+            viewer,
+            others.chain(own).chain(homes),
+        )??;
         Some(record.addresses.clone())
     }
 

@@ -8,6 +8,7 @@ use proofcast_proto::wire::{decode_extended_record, decode_message, encode_messa
 use proofcast_proto::{RegionName, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::admission::home_teams::HomeTeam;
 use crate::status::{GroupStatus, Readiness};
 
 /// A group that has had no media for this long has no stream. Shorter gaps occur in a change of the sealer.
@@ -29,6 +30,7 @@ pub struct GroupRecord {
     pub region: Option<RegionName>,
     pub status: GroupStatus,
     pub failure_counts: FailureCounts,
+    pub home_teams: Vec<HomeTeam>,
 }
 
 /// The fields that every release has stored, in their order.
@@ -42,6 +44,7 @@ struct Extension {
     max_hosted_size: usize,
     breakdown: Option<crate::Breakdown>,
     region: Option<RegionName>,
+    home_teams: Vec<HomeTeam>,
 }
 
 /// Returns the status in a group's record in the store, unless another version wrote it.
@@ -83,6 +86,7 @@ impl GroupRecord {
             max_hosted_size: self.max_hosted_size,
             breakdown,
             region: self.region,
+            home_teams: self.home_teams,
         };
         encode_message(&(fields, extension))
     }
@@ -102,6 +106,7 @@ impl GroupRecord {
             has_vacancy,
             max_hosted_size: extension.max_hosted_size,
             region: extension.region,
+            home_teams: extension.home_teams,
             status,
             failure_counts: extension.failure_counts,
         })
@@ -114,7 +119,7 @@ impl GroupRecord {
             (&self.addresses, self.region, &self.failure_counts),
             (self.has_vacancy, self.max_hosted_size, self.has_stream()),
             (status.is_draining, self.could_serve_while_drained()),
-            (status.monitor_count, status.team_count),
+            (status.monitor_count, status.team_count, &self.home_teams),
         )))
     }
 

@@ -45,7 +45,11 @@ impl Membership {
         }
         if (self.placement.arrivals.find_team_index(claim.team)).is_none() {
             self.placement.layout.close_team(location.team_index);
+            (self.placement.homes).retain_teams(|index| index != location.team_index);
         }
+        self.placement.homes.insert_team(location.team_index, || {
+            (conditions.directory).create_home_team(&claim)
+        });
         (self.placement.arrivals).record_claim(now, &claim, location.team_index);
         self.moves.record_arrival(now, location.team_index);
         self.allocate_teams(

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Membership;
-use crate::admission::directory::{Directory, GroupRecord};
+use crate::admission::directory::{Directory, GroupRecord, HomeFilter};
 use crate::admission::monitor_balance::{Coverage, plan_monitor_moves};
 use crate::admission::notice_table::MoveContext;
 use crate::admission::placement::get_group_key;
@@ -87,6 +87,7 @@ impl Membership {
                         key: &self.token_key,
                         location,
                         team_size: self.members.teams()[team_index].member_count(),
+                        open_teams: self.placement.layout.get_open_teams(record.get_pool()),
                     };
                     notices.prepare_move(&record, context, &mut self.random, outbox);
                 }
@@ -100,6 +101,7 @@ impl Membership {
                             record.region,
                             get_group_key(record.peer_id, record.account, record.placement_hash),
                         ),
+                        HomeFilter::None,
                         false,
                         &[],
                     )

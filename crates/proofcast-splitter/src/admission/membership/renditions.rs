@@ -127,6 +127,9 @@ impl Membership {
         outbox: &mut Outbox,
     ) -> Option<usize> {
         record.team_region = record.region;
+        if let Some(index) = self.placement.find_vacant_home(&self.members, record) {
+            return Some(index);
+        }
         if !record.is_monitor || self.placement.select_team(&self.members, record).is_none() {
             self.open_own_team(record, outbox);
         }
