@@ -11,7 +11,7 @@ The suspect was the exchange of rosters. The edges' samples and a count of datag
 | All edges had the same 550 to 1,400 pending bans, and the standbys received ten times their packets. | **Proofs came in a storm.** The sealer's loss and the site's had left one core node, so each confirmation waited 2 to 4 s for the store. After 600 ms all 250 holders of a proof sent it, three more times to the standby, and again after 1 s. |
 | In `sim`, the hosts fed small teams directly until 11 s after the loss. | **A moved team took no newcomer for 10 s**, and expelled forgers return at once. |
 
-Which of these delayed the single expulsions by 8 to 10 s was not traced. `sim` has no such delay, because its hosts are not saturated.
+None of these was the main cause of the slow expulsions, as the next run showed: see [members that cannot move](#members-that-cannot-move).
 
 ## Options
 | Question | Chosen | Rejected |
@@ -35,4 +35,35 @@ These are single runs in `sim` of `full_size.toml` with three regions, 46 s, and
 
 The slowest expulsion of the first run took 1.9 s with either build.
 
+With the shorter reservation too, and confirmations in time, one team cost 4,000 before the loss, 9,300 in its first 5 s, and 4,200 in the next 10 s. So the first seconds still take 2.3 times the steady rate.
+They hold 4,700 requests, two rounds of pings to each new splitter, the rosters, and expulsions by unicast until the bulletins resume.
+
 The checker counted a ban as wrongful if any host had it without a proof, but a core node sends an edge only the key of a ban that stays unconfirmed. It now requires one valid proof, and no invalid one.
+
+## Members that cannot move
+With 12,000 viewers and those changes, one expulsion took 6.7 s. Its last member had joined 1.4 s before the loss, probably without getting a token.
+While manifests arrive, a viewer waits 3 s for a pong before it searches its own group, and then 3 s more before it tries the others. Its teammates had moved and still supplied it, so it kept the forger for all of that.
+The second wait now counts from the first unanswered ping, if every splitter of the group ignores the viewer.
+
+With 20 joins in the 1.2 s before the loss, the slowest expulsions of three seeds went from 3.1, 5.3 and 2.8 s to 3.1, 3.5 and 1.6 s. The third seed gained an errored second or two.
+Such a member still learns of no expulsion for 3 s plus a join, which leaves little of promise 2. A token in the welcome would narrow the window, and was not built.
+
+## Newcomers follow their team
+With 54,000 viewers, a lost region's newcomers were hashed over all hosts. The lab keeps a team in one process, so their traffic crossed between machines, at 40,000 to 105,000 packets a second each.
+Real viewers lack that cost, but a host with few moved teams gets more newcomers than it loses members, and then opens a team and moves members into it.
+
+A token now has its team's position among the open ones of its pool. A host publishes that with the lost group's name, and each such team takes that group's part in the rendezvous hash for the viewers whom it would have got.
+So a team that nobody hosts passes its newcomers to the next rank, and the rule ends when the group returns. The host selects the team from its own list, by the same function.
+
+| Limit | Reason |
+|---|---|
+| Not where prefix ordinals select the team | An ordinal has no meaning in another group, and the identity's hash would let a prefix choose its team. |
+| Such a newcomer usually needs two handshakes | Its probe does not show the placement hash. |
+| Those that join before the hosts have published, about 1.5 s, stay where they land | |
+| A takeover at the host ends the rule for its teams | The list is not replicated. |
+
+A first version let a moved team give up members only while it was nearly full. A team that had to open beside it then stayed at 3 members. It now shares them once the pool exceeds its moved teams' capacity.
+
+## What remains
+On healthy hosts the slowest expulsions took 3.3 to 4.2 s. That fits a member that misses all six bulletins: the confirmation, the retry after 2.3 s, and a loss. It was not traced.
+A ping at each gap in the bulletins would cut about 0.7 s by estimate, and was not built. On saturated edges, single members of teams that had not moved took 5 to 7 s.

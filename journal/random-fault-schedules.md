@@ -111,3 +111,15 @@ So the standby concluded that the leader ran without a feed, and took over witho
 
 The same fault as seed 2534, in the other half of the comparison: starvation now needs a heartbeat or a block from after the time in question. That the takeover came at 6.211 s on every seed,
 with or without attackers, ruled out the first guess, that the forgers' rejoins had counted as votes.
+
+## Open schedules of 0.3.0
+Each was replayed and read, and none was traced further.
+
+| Kind and seed | Failure | Likely cause |
+|---|---|---|
+| Takeover 4200004, 4200011 | 400 to 500 missed pairs | A sealer that is cut off from the other feeds seals across a gap in its own. |
+| Takeover 4200013, 4200528 | 8 and 13 missed pairs at one viewer | A third host fault |
+| Partition 4200074, 4500099, 4500114 | Stalls of over 4 s long after a site without a feed has been healed; in the first, two viewers play nothing for 11 s | The search for the end of a gap, on a stream without timestamps |
+| Partition 4400040, 4500016 | A needless takeover, once with a stall of 1.5 s | A lossy feed during a one-way cut |
+| Partition 4400003, 4500130 | **144 and 212 chunks played out of order or twice** | Viewers leave the epoch of a cut-off splitter without a feed for the healed one. |
+| Feed-partition 4200003, 4200031, 4200103, 4200151 | Viewers without UDP stall for 1.0 to 1.3 s at a heal, against a limit of 1 s | In three, the minority's sealer stops 1.2 s before the majority's blocks reach it. |
