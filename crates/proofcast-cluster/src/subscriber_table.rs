@@ -178,7 +178,9 @@ impl Subscriber {
         };
         match entry.message {
             SealerMessage::Block(_) => stored.time >= self.min_sealed_at,
-            SealerMessage::History { .. } | SealerMessage::StartupHeader(_) => !is_replaced(),
+            SealerMessage::History { .. }
+            | SealerMessage::StartupHeader(_)
+            | SealerMessage::Description(_) => !is_replaced(),
             _ => true,
         }
     }

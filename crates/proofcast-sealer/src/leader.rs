@@ -19,6 +19,9 @@ pub struct Leader {
     statements: EpochStatements,
     /// The block with the latest start point, and its seal time.
     start_block: Option<(BlockId, Time)>,
+    /// It precedes the next block. Only the blocks order the descriptions that a node gets from two upstream
+    /// nodes, so of two between the same blocks, the older could arrive last and stay in force.
+    changed_catalog: Option<Catalog>,
 }
 
 /// A block that has been sealed, and not yet sent.
@@ -44,6 +47,7 @@ impl Leader {
             ),
             epoch,
             start_block: None,
+            changed_catalog: None,
         };
         leader.send_history(source, false, outbox);
         leader
@@ -51,6 +55,10 @@ impl Leader {
 
     pub fn epoch(&self) -> &ActiveEpoch {
         &self.epoch
+    }
+
+    pub fn set_catalog(&mut self, catalog: Catalog) {
+        self.changed_catalog = Some(catalog);
     }
 
     pub fn update_header(&mut self, source: &MediaSource, outbox: &mut Outbox) {
@@ -90,6 +98,10 @@ impl Leader {
         outbox: &mut Outbox,
     ) {
         let (block, now) = (new.block.header.block, new.block.header.sealed_at);
+        if let Some(catalog) = self.changed_catalog.take() {
+            let description = self.epoch.sign_description(catalog);
+            outbox.send_to_subscribers(SealerMessage::Description(Box::new(description)));
+        }
         let needs_announcement = source.poll_history_announcement(&self.epoch);
         self.send_history(source, needs_announcement, outbox);
         let start_position = source.ingest().get_start_position();

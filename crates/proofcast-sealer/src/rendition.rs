@@ -208,10 +208,9 @@ impl Rendition {
     }
 
     /// Does nothing unless this candidate seals.
-    pub fn sign_catalog(&mut self, catalog: &Catalog) {
-        if let Role::Leader(leader) = &self.role {
-            let description = leader.epoch().sign_description(catalog.clone());
-            self.send_to_subscribers(SealerMessage::Description(Box::new(description)));
+    pub fn set_catalog(&mut self, catalog: &Catalog) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.set_catalog(catalog.clone());
         }
     }
 

@@ -344,7 +344,7 @@ impl Sealer {
         if let Some(catalog) = &mut self.catalog
             && self.ladder.update_catalog(catalog)
         {
-            (self.renditions.values_mut()).for_each(|rendition| rendition.sign_catalog(catalog));
+            (self.renditions.values_mut()).for_each(|rendition| rendition.set_catalog(catalog));
         }
     }
 

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use proofcast_cluster::{
     BlockConfig, ControlInput, NodeReport, ProcessState, RequestId, SealerInput, SealerMessage,
-    SealerOutput, SubscriberMessage,
+    SealerOutput, StreamEvent, SubscriberMessage,
 };
 use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{
-    Accusation, BlockId, Certificate, Content, ContentKind, Epoch, Proof, RelayStatement, Role,
-    SecretKey, StreamId, Time, VerifiedEpoch, millis,
+    Accusation, BlockId, Certificate, Content, ContentKind, Epoch, Ladder, Proof, RelayStatement,
+    RenditionIndex, Role, SecretKey, StreamId, Time, VerifiedEpoch, millis,
 };
 
 use crate::ingest::create_packet;
@@ -22,7 +22,7 @@ struct Subscription {
 }
 
 impl Subscription {
-    fn start(is_ticketed: bool, first_block_sequence: u32) -> Self {
+    fn start(is_ticketed: bool, first_block_sequence: u32, ladder: Ladder) -> Self {
         let [root, key] = [1, 2].map(|seed| SecretKey::from_bytes(&[seed; 32]));
         let stream = StreamId::from_root_key(root.public_key());
         let config = SealerConfig {
@@ -30,7 +30,7 @@ impl Subscription {
             certificate: Certificate::issue(&root, Role::Splitter, key.public_key()),
             key,
             has_tickets: is_ticketed,
-            ladder: Default::default(),
+            ladder,
             candidate_index: 0,
             candidate_count: 1,
             candidate_digest: 0,
@@ -100,7 +100,8 @@ impl Subscription {
 #[test]
 fn subscriber_rebuilds_the_stream_across_the_end_of_an_epoch() {
     for is_ticketed in [false, true] {
-        let mut subscription = Subscription::start(is_ticketed, BlockId::MAX_SEQUENCE - 5);
+        let mut subscription =
+            Subscription::start(is_ticketed, BlockId::MAX_SEQUENCE - 5, Ladder::default());
         let (mut epochs, mut media) = (Vec::new(), Vec::new());
         for message in subscription.run_packets(300) {
             epochs.extend(subscription.verify_epoch(&message));
@@ -128,7 +129,7 @@ fn subscriber_rebuilds_the_stream_across_the_end_of_an_epoch() {
 
 #[test]
 fn only_an_unissued_number_is_attested() {
-    let mut subscription = Subscription::start(false, 0);
+    let mut subscription = Subscription::start(false, 0, Ladder::default());
     let messages = subscription.run_packets(100);
     let epoch = subscription.verify_epoch(&messages[0]).unwrap();
     let forger = SecretKey::from_bytes(&[9; 32]);
@@ -155,4 +156,46 @@ fn only_an_unissued_number_is_attested() {
             (proof.as_ref()).map(|bytes| Proof::from_bytes(bytes).unwrap().verify(epoch.stream()));
         assert_eq!(verdict.is_some_and(|verdict| verdict.is_ok()), expected);
     }
+}
+
+#[test]
+fn changes_of_the_catalog_between_two_blocks_share_one_description() {
+    let names = ["low", "high"].map(|name| name.parse().unwrap());
+    let mut subscription = Subscription::start(false, 0, Ladder::new(names.to_vec()).unwrap());
+    let (stream, sealer) = (subscription.config.stream, &mut subscription.sealer);
+    let (mut epochs, mut descriptions) = (Vec::new(), Vec::new());
+    for number in 1..600 {
+        let now = Time::ZERO + millis(number * 10);
+        for rendition in [0, 1].map(RenditionIndex) {
+            let event = FeedEvent::Media {
+                packets: create_packet(0x100, number, number).to_vec().into(),
+                is_start_point: false,
+            };
+            sealer.handle_feed(now, rendition, event);
+        }
+        sealer.handle_timeout(now);
+        while let Some(output) = sealer.poll_output() {
+            match output {
+                SealerOutput::Subscription(_, SealerMessage::EpochStarted(start)) => {
+                    epochs.push(start.certificate.verify_any_rendition(stream).unwrap())
+                }
+                SealerOutput::Subscription(rendition, SealerMessage::Block(message)) => {
+                    let epoch = &epochs[usize::from(rendition.0)];
+                    let event = StreamEvent::Block {
+                        block: message.data.clone().verify(epoch, &[]).unwrap().into(),
+                        message,
+                        is_own: true,
+                    };
+                    sealer.handle_stream_event(now, rendition, &event);
+                }
+                SealerOutput::Subscription(rendition, SealerMessage::Description(description)) => {
+                    let mut entries = description.unverified_value().catalog.renditions.values();
+                    descriptions.push((rendition.0, entries.all(|entry| entry.bitrate_kbps > 0)));
+                }
+                _ => {}
+            }
+        }
+    }
+    // Both bitrates become known at the same instant.
+    assert_eq!(descriptions, [(0, true), (1, true)]);
 }
