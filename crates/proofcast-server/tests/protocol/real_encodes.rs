@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use proofcast_media::split_packets;
+use proofcast_media::{Timestamp, split_packets};
 use proofcast_proto::{CHUNK_SIZE, PACKET_SIZE};
 use proofcast_server::FeedEvent;
 use proofcast_splitter::Readiness;
@@ -53,6 +53,8 @@ struct Broadcast {
     feeds: [Feed; 2],
     elapsed_ms: u64,
     output: Vec<u8>,
+    /// The size of `output` before each chunk that is marked as following a gap.
+    gap_offsets: Vec<usize>,
     played_at_ms: Option<u64>,
     max_stall_ms: u64,
     /// The output sizes at which a stall counts toward `seam_stall_ms` instead of `max_stall_ms`.
@@ -350,6 +352,30 @@ fn successor_with_a_separate_encoder_resumes_at_its_live_edge() {
     }
 }
 
+/// See journal/bugs/timestamps-of-a-separate-encoder.md.
+#[test]
+fn timestamps_of_a_separate_encoder_step_back_only_at_a_marked_gap() {
+    let other_clip = encode_clip(MOTION, "-crf 30", CLIP_DURATION_S);
+    for lag_ms in [0, 150, 400] {
+        let mut broadcast = Broadcast::start([&CLIPS[0].1, &other_clip], [0, lag_ms], lag_ms);
+        broadcast.network.active_index = 1;
+        broadcast.run_for(3_000);
+        let [gap_offset] = broadcast.gap_offsets[..] else {
+            panic!("lag {lag_ms}: gaps at {:?}", broadcast.gap_offsets);
+        };
+        let (before, after) = broadcast.output.split_at(gap_offset);
+        for part in [before, after] {
+            let mut newest_by_clock: Vec<Timestamp> = Vec::new();
+            for timestamp in split_packets(part).filter_map(Timestamp::parse) {
+                let newest = newest_by_clock.extract_if(.., |it| it.has_same_clock(timestamp));
+                let step_ticks = newest.last().map(|it| timestamp.count_ticks_since(it));
+                assert!(step_ticks.is_none_or(|ticks| ticks > 0), "lag {lag_ms}");
+                newest_by_clock.push(timestamp);
+            }
+        }
+    }
+}
+
 #[test]
 fn new_viewer_does_not_wait_for_a_separate_encoder_with_lower_timestamps() {
     // In the second case they precede the first encoder's start.
@@ -436,6 +462,7 @@ impl Broadcast {
             }),
             elapsed_ms: 0,
             output: Vec::new(),
+            gap_offsets: Vec::new(),
             played_at_ms: None,
             max_stall_ms: 0,
             first_seam_sizes: 0..0,
@@ -533,7 +560,11 @@ impl Broadcast {
             };
             *longest_ms = stall_ms.max(*longest_ms);
             for event in self.network.viewers[0].events.drain(..) {
-                if let ViewerEvent::Play { bytes, .. } = event {
+                if let ViewerEvent::Play {
+                    bytes, follows_gap, ..
+                } = event
+                {
+                    (self.gap_offsets).extend(follows_gap.then_some(self.output.len()));
                     self.output.extend(bytes);
                     self.played_at_ms = Some(self.elapsed_ms);
                 }
