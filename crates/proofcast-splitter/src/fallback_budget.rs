@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, STANDING_REQUEST_LIFETIME};
-use proofcast_proto::{CHUNK_SIZE, SessionId, Time, millis};
+use proofcast_proto::{CHUNK_SIZE, RenditionIndex, SessionId, Time, millis};
 
 /// The capacity of the bucket. It exceeds a block interval, because all members request a block at once.
 const BURST_SECONDS: f64 = 0.3;
@@ -45,7 +45,7 @@ const WHOLE_DEMAND_RATIOS: [f64; 2] = [0.8, 0.5];
 /// Reservations end once they exceed this share of the budget.
 const RETENTION_SHARE: f64 = 0.94;
 
-/// The shares of the budget within which a standing request gets a reservation, and keeps one.
+/// The shares of the budget within which a standing request gets a reservation, and keeps one in its probation.
 const STANDING_SHARES: [f64; 2] = [0.7, 0.8];
 
 /// In streams. It covers the repetition of lost contents.
@@ -103,6 +103,7 @@ pub struct Requester {
     pub prefix: Option<IpAddr>,
     pub has_udp: bool,
     pub entered_team_at: Time,
+    pub rendition: RenditionIndex,
     /// The bitrate of its rendition, in those of the rendition whose blocks the budget counts.
     pub stream_ratio: f64,
 }
@@ -131,11 +132,19 @@ struct Demand {
     heavy_until: Time,
     /// Until then it asks for every block. Without a reservation it gets none, and keeps its other rights.
     standing_until: Time,
+    /// Whether it requests those blocks itself.
+    is_paused: bool,
+    /// Whether it has had a reservation, or a first standing request, since the last allocation. After a switch
+    /// of renditions, that may continue the pushes of another shard.
+    expects_pushes: bool,
+    /// Until then it is told that it has no reservation.
+    notified_until: Time,
 }
 
 #[derive(Clone, Copy)]
 struct Reservation {
     started_at: Time,
+    rendition: RenditionIndex,
     /// The count of the reservations that precede it.
     rank: usize,
     /// The contents that it may still take: at most those of 2 s, so that a member can catch up after a stall.
@@ -217,6 +226,20 @@ impl FallbackBudget {
         (streams > 0.0).then(|| content_rate / HEAVY_DEMAND_SHARE * CHUNK_WIRE_SIZE as f64 / 125.0)
     }
 
+    /// Returns the rate of the pushes, and that of a budget in which all standing requests would be served.
+    pub fn get_standing_kbps(&self, now: Time) -> (f64, f64) {
+        let stream_kbps =
+            self.mean_stream_demand / DEMAND_DECAY_SECONDS * CHUNK_WIRE_SIZE as f64 / 125.0;
+        let standing = (self.demands.values()).filter(|demand| now < demand.standing_until);
+        standing.fold((0.0, 0.0), |(pushed_kbps, needed_kbps), demand| {
+            let rate_kbps = stream_kbps * demand.requester.stream_ratio;
+            (
+                pushed_kbps + rate_kbps * f64::from(demand.reservation.is_some()),
+                needed_kbps + rate_kbps / STANDING_SHARES[0],
+            )
+        })
+    }
+
     pub fn has_refused_members(&self) -> bool {
         self.demands.values().any(|demand| demand.is_refused)
     }
@@ -282,6 +305,7 @@ impl FallbackBudget {
         (demand.is_refused, demand.heavy_until) = (false, now + PROBATION_PERIOD);
         demand.reservation = Some(Reservation {
             started_at: now - PROBATION_PERIOD,
+            rendition: requester.rendition,
             rank,
             credit: self.peak_stream_demand + self.max_light_demand,
         });
@@ -291,17 +315,19 @@ impl FallbackBudget {
             .max(self.reservation_count as f64 * requester.stream_ratio);
     }
 
-    pub fn record_standing_request(&mut self, now: Time, requester: Requester) {
+    pub fn record_standing_request(&mut self, now: Time, requester: Requester, is_paused: bool) {
         let demand = (self.demands.entry(requester.session)).or_insert(Demand::new(now, requester));
         (demand.requester, demand.requested_at) = (requester, now);
-        demand.standing_until = now + STANDING_REQUEST_LIFETIME;
+        demand.expects_pushes |= demand.standing_until <= now;
+        (demand.standing_until, demand.is_paused) = (now + STANDING_REQUEST_LIFETIME, is_paused);
     }
 
-    /// Yields the members that are to be sent every block.
-    pub fn list_pushed_members(&self, now: Time) -> impl Iterator<Item = SessionId> {
+    /// Yields the members that await every block, each with whether it is to be sent the block or a refusal.
+    pub fn list_pushed_members(&self, now: Time) -> impl Iterator<Item = (SessionId, bool)> {
         (self.demands.values())
-            .filter(move |demand| now < demand.standing_until && demand.reservation.is_some())
-            .map(|demand| demand.requester.session)
+            .filter(move |demand| now < demand.standing_until && !demand.is_paused)
+            .filter(move |demand| demand.reservation.is_some() || now < demand.notified_until)
+            .map(|demand| (demand.requester.session, demand.reservation.is_some()))
     }
 
     pub fn remove_member(&mut self, session: SessionId) {
@@ -332,6 +358,12 @@ impl FallbackBudget {
         let (max_light_demand, flood_demand) = (self.max_light_demand, self.get_flood_demand());
         let mut heavy = Vec::new();
         for demand in self.demands.values_mut() {
+            // A member that has switched to a higher rendition must fit again.
+            if let Some(reservation) = &mut demand.reservation
+                && reservation.rendition < demand.requester.rendition
+            {
+                reservation.started_at = now;
+            }
             let is_waiting = (demand.is_refused || demand.is_starved)
                 && !demand.requester.has_udp
                 && now - demand.requested_at < WAIT_TIMEOUT;
@@ -353,11 +385,16 @@ impl FallbackBudget {
                 requester.entered_team_at,
             )
         });
-        let heavy = rank_by_prefix_and_team(
+        let mut heavy = Vec::from_iter(rank_by_prefix_and_team(
             heavy,
             |demand| demand.requester,
             |demand| is_newcomer(demand),
-        );
+        ));
+        // The end of its pushes costs a member more than a further wait for them, so they displace nobody.
+        heavy.sort_by_key(|demand| {
+            (now < demand.standing_until && is_newcomer(demand))
+                .then(|| demand.reservation.is_none())
+        });
 
         let capacity = chunks_per_second * DEMAND_DECAY_SECONDS;
         let [heavy_capacity, admission_capacity] = [capacity, capacity - self.turn_headroom]
@@ -386,7 +423,7 @@ impl FallbackBudget {
             let fits = match (is_whole, is_reserved) {
                 (false, _) => used_amount + demand.amount <= heavy_capacity,
                 // It has a cache, and so leaves room for the repairs of all who have.
-                _ if is_standing => {
+                _ if is_standing && is_newcomer(demand) => {
                     used_amount + whole_amount
                         <= capacity * STANDING_SHARES[usize::from(is_reserved)]
                 }
@@ -411,6 +448,7 @@ impl FallbackBudget {
             optional_amount += added_amount * f64::from(!demand.is_refused);
             demand.reservation = (is_whole && !demand.is_refused).then(|| Reservation {
                 started_at: demand.reservation.map_or(now, |earlier| earlier.started_at),
+                rendition: demand.requester.rendition,
                 rank: reservation_count,
                 credit: (demand.reservation)
                     .map_or(f64::MAX, |earlier| {
@@ -418,6 +456,11 @@ impl FallbackBudget {
                     })
                     .min(self.peak_stream_demand + max_light_demand),
             });
+            let expected_pushes =
+                std::mem::replace(&mut demand.expects_pushes, demand.reservation.is_some());
+            if expected_pushes && demand.reservation.is_none() {
+                demand.notified_until = now + STANDING_REQUEST_LIFETIME / 4;
+            }
             demand.is_refused &= !is_standing || demand.amount > flood_demand;
             match demand.reservation {
                 Some(_) => (reservation_count, streams) = (reservation_count + 1, streams + ratio),
@@ -509,6 +552,9 @@ impl Demand {
             reservation: None,
             heavy_until: Time::MIN,
             standing_until: Time::MIN,
+            is_paused: false,
+            expects_pushes: false,
+            notified_until: Time::MIN,
         }
     }
 
@@ -555,197 +601,7 @@ fn number_by_group<Item, Group: Hash + Eq>(
 }
 
 #[cfg(test)]
-mod tests {
-    use proofcast_proto::millis;
+mod standing_tests;
 
-    use super::*;
-
-    const BLOCK_COUNT: usize = 60;
-
-    fn create_requester(number: u8, prefix: u8, team_index: usize, has_udp: bool) -> Requester {
-        Requester {
-            session: SessionId(number.into()),
-            team_index,
-            prefix: Some([198, 51, prefix, 0].into()),
-            has_udp,
-            entered_team_at: Time::ZERO + millis(number.into()),
-            stream_ratio: 1.0,
-        }
-    }
-
-    /// Each member requests its count of every block of 49 contents, from a budget of 4 streams.
-    /// Returns how many of the last `BLOCK_COUNT` requests of each were served.
-    fn count_served(members: &[(Requester, usize)]) -> Vec<usize> {
-        let (mut budget, mut counts) = (
-            FallbackBudget::new(Time::ZERO, 13_200),
-            vec![0; members.len()],
-        );
-        for index in 0..BLOCK_COUNT * 2 {
-            let now = Time::ZERO + millis(170) * index as u32;
-            budget.allocate_rate(now, 49, 13_200);
-            for ((requester, content_count), count) in members.iter().zip(&mut counts).rev() {
-                *count += usize::from(
-                    budget.take_reply(now, *requester, *content_count, false, Duration::ZERO)
-                        && index >= BLOCK_COUNT,
-                );
-            }
-        }
-        counts
-    }
-
-    #[test]
-    fn whole_viewers_are_served_or_refused_and_light_demand_is_still_served() {
-        let mut members = Vec::from_iter(
-            (0..6).map(|number| (create_requester(number, number, 0, number < 4), 49)),
-        );
-        members.push((create_requester(6, 6, 0, true), 3));
-        assert_eq!(
-            count_served(&members),
-            [1, 0, 0, 0, 1, 1, 1].map(|count| count * BLOCK_COUNT)
-        );
-    }
-
-    #[test]
-    fn neither_one_prefix_nor_one_team_takes_the_budget() {
-        let members = [(0, 0), (0, 0), (0, 0), (1, 0), (2, 0), (3, 1)]
-            .into_iter()
-            .zip(0..);
-        let members = members
-            .map(|((prefix, team), number)| (create_requester(number, prefix, team, false), 49));
-        assert_eq!(
-            count_served(&Vec::from_iter(members)),
-            [1, 0, 0, 1, 0, 1].map(|count| count * BLOCK_COUNT)
-        );
-    }
-
-    #[test]
-    fn no_priority_exhausts_the_budget_of_a_higher_one() {
-        let (mut budget, mut session_count) = (FallbackBudget::new(Time::ZERO, 200_000), 0);
-        let heavy_count = MAX_LIGHT_DEMAND as usize + 1;
-        // Lowest first: a light demand, a heavy one, a last chance, and a member without UDP.
-        for (content_count, is_urgent, has_udp) in [
-            (1, false, true),
-            (heavy_count, false, true),
-            (1, true, true),
-            (1, false, false),
-        ] {
-            let is_granted = |_: &usize| {
-                session_count += 1;
-                let requester = Requester {
-                    session: SessionId(session_count),
-                    ..create_requester(0, 0, 0, has_udp)
-                };
-                budget.take_reply(
-                    Time::ZERO,
-                    requester,
-                    content_count,
-                    is_urgent,
-                    Duration::ZERO,
-                )
-            };
-            let granted_count: usize =
-                (std::iter::repeat(content_count).take_while(is_granted)).sum();
-            assert!(granted_count >= 600, "{granted_count}");
-        }
-        assert_eq!(
-            budget.granted_chunk_count(),
-            7_500_000 / CHUNK_WIRE_SIZE as u64
-        );
-        assert_eq!(budget.refused_chunk_count(), 3 + heavy_count as u64);
-    }
-
-    #[test]
-    fn scarce_budget_goes_to_the_oldest_members_without_udp() {
-        let members = [
-            (17, false),
-            (0, true),
-            (3, false),
-            (19, false),
-            (9, false),
-            (12, false),
-        ]
-        .map(|(number, has_udp)| {
-            let requester = Requester {
-                session: SessionId(100 - u64::from(number)),
-                ..create_requester(number, number, 0, has_udp)
-            };
-            (requester, 49)
-        });
-        assert_eq!(
-            count_served(&members),
-            [0, 0, 1, 0, 1, 1].map(|count| count * BLOCK_COUNT)
-        );
-    }
-
-    #[test]
-    fn older_members_that_start_to_request_take_nothing_from_a_served_one() {
-        let mut budget = FallbackBudget::new(Time::ZERO, 13_200);
-        let honest = create_requester(9, 9, 0, false);
-        for index in 0..BLOCK_COUNT as u32 * 2 {
-            let now = Time::ZERO + millis(170) * index;
-            budget.allocate_rate(now, 49, 13_200);
-            // Each liar stays below a flood.
-            for number in (0..8).filter(|_| index >= BLOCK_COUNT as u32) {
-                for _ in 0..2 {
-                    budget.take_reply(
-                        now,
-                        create_requester(number, number, 0, false),
-                        49,
-                        true,
-                        Duration::ZERO,
-                    );
-                }
-            }
-            assert!(
-                budget.take_reply(now, honest, 49, false, Duration::ZERO),
-                "block {index}"
-            );
-        }
-    }
-
-    /// SEC-11: a liar that came first sends what an honest viewer without UDP would send.
-    #[test]
-    #[should_panic(expected = "SEC-11")]
-    fn earlier_liars_from_many_prefixes_leave_room_for_an_honest_member() {
-        let members =
-            Vec::from_iter((0..5).map(|number| (create_requester(number, number, 0, false), 49)));
-        assert_eq!(count_served(&members)[4], BLOCK_COUNT, "SEC-11");
-    }
-
-    #[test]
-    fn flood_gets_nothing() {
-        let flooder = (create_requester(0, 0, 0, false), 49);
-        let counts = count_served(
-            &[
-                [flooder; 6].as_slice(),
-                &[(create_requester(1, 1, 0, true), 49)],
-            ]
-            .concat(),
-        );
-        assert_eq!(counts, [0, 0, 0, 0, 0, 0, BLOCK_COUNT]);
-    }
-
-    #[test]
-    fn reply_that_would_wait_too_long_for_the_uplink_is_refused() {
-        for (has_udp, backlog_ms, is_granted) in [
-            (true, 100, true),
-            (true, 200, false),
-            (false, 200, true),
-            (false, 400, false),
-        ] {
-            let requester = Requester {
-                session: SessionId(1),
-                team_index: 0,
-                prefix: None,
-                has_udp,
-                entered_team_at: Time::ZERO,
-                stream_ratio: 1.0,
-            };
-            let mut budget = FallbackBudget::new(Time::ZERO, 25_000);
-            assert_eq!(
-                budget.take_reply(Time::ZERO, requester, 1, false, millis(backlog_ms)),
-                is_granted
-            );
-        }
-    }
-}
+#[cfg(test)]
+mod tests;

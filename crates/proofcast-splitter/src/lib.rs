@@ -33,6 +33,7 @@ mod team;
 #[cfg(test)]
 mod test_support;
 mod tick;
+mod uplink_loans;
 
 pub use crate::admission::{
     HandshakeDecision, HandshakeRequest, PrefixBudget, compute_placement, compute_team_index,

@@ -34,6 +34,8 @@ pub enum ShardInput {
     /// Sends every member [`proofcast_proto::wire::Signal::Offer`].
     SendOffers,
     SetTeamCount(usize),
+    /// By shard index, the kb/s that are added to its share of the uplink.
+    SetUplinkLoans(Vec<i32>),
     /// Adds a member. On a standby, it also updates or moves a known one.
     InsertMember {
         location: Location,
@@ -199,6 +201,8 @@ pub struct ShardStatus {
     /// The members whose current pings name this process's generation.
     pub follower_count: usize,
     pub spare_load: SpareLoad,
+    /// What it can lend to other shards, or if negative, would borrow.
+    pub uplink_surplus_kbps: i32,
     pub counters: ShardCounters,
     pub deliveries: Deliveries,
 }

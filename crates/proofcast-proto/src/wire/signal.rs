@@ -85,7 +85,10 @@ pub enum Signal {
         sent_at: Time,
     },
     /// From a viewer to the active splitter: asks for every block of the next [`STANDING_REQUEST_LIFETIME`].
-    StandingRequest,
+    StandingRequest {
+        /// The viewer keeps its reservation, but requests the blocks itself, because pushes overflow its link.
+        is_paused: bool,
+    },
 }
 
 pub const STANDING_REQUEST_LIFETIME: Duration = Duration::from_millis(2_000);

@@ -290,6 +290,9 @@ impl Coordinator {
         self.detect_pause(now);
         if self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
             self.shards.handle_tick(now, self.router.used_shard_count());
+            if let Some(loans) = self.shards.poll_uplink_loans() {
+                self.outbox.send_to_shard(ShardInput::SetUplinkLoans(loans));
+            }
             let teams = self.shards.status().teams.iter();
             self.update_admission(
                 now,

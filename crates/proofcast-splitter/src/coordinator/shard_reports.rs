@@ -5,6 +5,7 @@ use std::time::Duration;
 use proofcast_proto::Time;
 
 use crate::message::ShardStatus;
+use crate::uplink_loans::compute_loans;
 
 pub struct ShardReports {
     /// By shard index, like the next.
@@ -13,6 +14,7 @@ pub struct ShardReports {
     /// Of all shards, as of the last tick.
     merged_status: ShardStatus,
     lags: Vec<Duration>,
+    uplink_loans: Vec<i32>,
 }
 
 impl ShardReports {
@@ -22,6 +24,7 @@ impl ShardReports {
             status_received_at: vec![now; shard_count],
             merged_status: ShardStatus::default(),
             lags: Vec::new(),
+            uplink_loans: vec![0; shard_count],
         }
     }
 
@@ -39,6 +42,16 @@ impl ShardReports {
             self.statuses[shard_index],
             self.status_received_at[shard_index],
         ) = (status, now);
+    }
+
+    /// Returns the loans between the shards if they have changed.
+    pub fn poll_uplink_loans(&mut self) -> Option<Vec<i32>> {
+        let surpluses = self
+            .statuses
+            .iter()
+            .map(|status| status.uplink_surplus_kbps);
+        let loans = compute_loans(&Vec::from_iter(surpluses));
+        (std::mem::replace(&mut self.uplink_loans, loans.clone()) != loans).then_some(loans)
     }
 
     /// The shards from `used_count` on have no teams, and report nothing.

@@ -123,6 +123,9 @@ impl ShardRouter {
             ShardInput::SetHeardGroups(groups) => self.broadcast_input(self.shard_count, || {
                 ShardInput::SetHeardGroups(groups.clone())
             }),
+            ShardInput::SetUplinkLoans(loans) => self.broadcast_input(self.shard_count, || {
+                ShardInput::SetUplinkLoans(loans.clone())
+            }),
             ShardInput::MatchStarted => {
                 self.broadcast_input(self.shard_count, || ShardInput::MatchStarted)
             }

@@ -64,8 +64,9 @@ impl FallbackServer {
         self.budget.record_takeover(members);
     }
 
-    pub fn record_standing_request(&mut self, now: Time, requester: Requester) {
-        self.budget.record_standing_request(now, requester);
+    pub fn record_standing_request(&mut self, now: Time, requester: Requester, is_paused: bool) {
+        self.budget
+            .record_standing_request(now, requester, is_paused);
     }
 
     pub fn remove_member(&mut self, session: SessionId) {
@@ -224,6 +225,7 @@ mod tests {
                     prefix: None,
                     has_udp: true,
                     entered_team_at: Time::ZERO,
+                    rendition: RenditionIndex::LOWEST,
                     stream_ratio: 1.0,
                 };
                 let context = RequestContext {

@@ -14,6 +14,9 @@ use crate::team::Member;
 /// The least uplink that a deployment has for each team.
 const UPLINK_STREAMS_PER_TEAM: f64 = 8.0;
 
+/// A shard keeps the rest of its share of the uplink, for a sudden need.
+const MAX_LENT_RATIO: f64 = 0.6;
+
 impl Shard {
     /// `block` is of a rendition of `stream_kbps`. In its interval, `pushed_count` contents went to members of direct teams.
     pub(super) fn allocate_fallback(
@@ -79,6 +82,27 @@ impl Shard {
         let reachable = members.filter(|member| member.is_reachable(now));
         let recipients = reachable.map(|member| (member.session(), None));
         egress.push_padding(now, recipients, data_count.div_ceil(4));
+    }
+
+    pub(super) fn update_uplink(&mut self) {
+        let uplink_kbps = self.get_share_kbps() + f64::from(self.uplink_loan_kbps);
+        (self.transmitter.egress).set_uplink(uplink_kbps.max(1_000.0) as u32);
+    }
+
+    pub(super) fn measure_uplink_usage(&mut self, now: Time) {
+        let (pushed_kbps, standing_kbps) = self.fallback.budget().get_standing_kbps(now);
+        let byte_count = self.transmitter.egress.wire_byte_count();
+        (self.uplink_usage).record_sample(now, byte_count, pushed_kbps);
+        let surplus_kbps =
+            (self.uplink_usage).compute_surplus(self.get_share_kbps(), standing_kbps);
+        let can_lend =
+            self.members.teams.team_count() > 0 && !self.fallback.budget().has_refused_members();
+        let max_kbps = self.get_share_kbps() * MAX_LENT_RATIO * f64::from(can_lend);
+        self.uplink_surplus_kbps = surplus_kbps.min(max_kbps as i32);
+    }
+
+    fn get_share_kbps(&self) -> f64 {
+        f64::from(self.uplink_kbps) * self.members.teams.get_share()
     }
 
     pub(super) fn update_link(&mut self, now: Time) {

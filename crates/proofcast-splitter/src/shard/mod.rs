@@ -59,6 +59,7 @@ use crate::message::{MemberInput, Report, ShardCounters, ShardInput, ShardOutput
 use crate::record::Location;
 use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
 use crate::tick::{TICK_INTERVAL, was_paused};
+use crate::uplink_loans::UplinkUsage;
 
 const STALL_CHECK_INTERVAL: Duration = millis(500);
 
@@ -77,6 +78,10 @@ const MAX_QUEUED_OUTPUT_COUNT: usize = 16_384;
 pub struct Shard {
     /// Of the whole splitter.
     uplink_kbps: u32,
+    uplink_usage: UplinkUsage,
+    /// As of the last measurement of `uplink_usage`.
+    uplink_surplus_kbps: i32,
+    uplink_loan_kbps: i32,
     stream: StreamId,
     pings: PingResponder,
     epoch: EpochState,
@@ -158,6 +163,9 @@ impl Shard {
             epoch: EpochState::default(),
             members: MemberTable::new(config, (index, count), seed),
             uplink_kbps: limits.uplink_kbps,
+            uplink_usage: UplinkUsage::new(now),
+            uplink_surplus_kbps: 0,
+            uplink_loan_kbps: 0,
             certificate_budget: FairBudget::new(
                 CERTIFICATES_PER_SECOND / count as f64,
                 CERTIFICATE_BURST,
@@ -206,11 +214,12 @@ impl Shard {
             ShardInput::SendOffers => self.send_offers(),
             ShardInput::SetTeamCount(count) => {
                 self.members.set_team_count(count);
-                let uplink_kbps = f64::from(self.uplink_kbps) * self.members.teams.get_share();
-                self.transmitter
-                    .egress
-                    .set_uplink(uplink_kbps.max(1_000.0) as u32);
+                self.update_uplink();
                 self.report_status();
+            }
+            ShardInput::SetUplinkLoans(loans) => {
+                self.uplink_loan_kbps = loans[self.members.teams.shard_index()];
+                self.update_uplink();
             }
             ShardInput::InsertMember { location, record } => {
                 self.members.insert_member(now, location, &record)
@@ -511,8 +520,8 @@ impl Shard {
             Signal::Block(request) if self.epoch.is_active() => {
                 self.handle_request(now, id, path, &request)
             }
-            Signal::StandingRequest if self.epoch.is_active() => {
-                self.handle_standing_request(now, id)
+            Signal::StandingRequest { is_paused } if self.epoch.is_active() => {
+                self.handle_standing_request(now, id, is_paused)
             }
             Signal::PaddingRequest(request) if self.epoch.is_active() => {
                 self.send_padding(now, id, request)?
@@ -594,6 +603,7 @@ impl Shard {
             prefix: session.prefix(),
             has_udp: member.state().address.is_some(),
             entered_team_at: member.entered_team_at(),
+            rendition: self.members.teams[team_index].rendition(),
             stream_ratio: self.get_stream_ratio(team_index),
         })
     }

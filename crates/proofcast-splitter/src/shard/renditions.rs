@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    BlockSignal, DeliveryMode, Message, PaddingRequest, RenditionRequest, Signal,
+    BlockSignal, DeliveryMode, Message, PaddingRequest, RenditionRequest,
+    STANDING_REQUEST_LIFETIME, Signal,
 };
 use proofcast_proto::{
     ContentSet, DatagramOutcome, RenditionIndex, SealedBlock, SessionId, Time, millis,
@@ -91,12 +92,13 @@ impl Shard {
         }
     }
 
-    pub(super) fn handle_standing_request(&mut self, now: Time, id: SessionId) {
+    pub(super) fn handle_standing_request(&mut self, now: Time, id: SessionId, is_paused: bool) {
         if let Some(requester) = self
             .create_requester(id)
             .filter(|requester| requester.has_udp)
         {
-            self.fallback.record_standing_request(now, requester);
+            self.fallback
+                .record_standing_request(now, requester, is_paused);
         }
     }
 
@@ -134,12 +136,24 @@ impl Shard {
             requested: ContentSet::from_block(chunk_count.min(block.chunks.len())),
             ..BlockSignal::create_announcement(block.header.block, ContentSet::MANIFEST)
         };
-        for id in Vec::from_iter(self.fallback.budget().list_pushed_members(now)) {
+        for (id, is_served) in Vec::from_iter(self.fallback.budget().list_pushed_members(now)) {
             let Some(requester) = (self.create_pushed_requester(id)).filter(|requester| {
                 self.members.teams[requester.team_index].rendition() == rendition
             }) else {
                 continue;
             };
+            if !is_served {
+                if let Some(signal) = request.create_refusal(request.requested, ContentSet::EMPTY) {
+                    let message = (id, Message::Signal(signal), None);
+                    (self.transmitter.egress).push_expiring(
+                        now,
+                        Class::Reply,
+                        message,
+                        STANDING_REQUEST_LIFETIME,
+                    );
+                }
+                continue;
+            }
             let context = RequestContext {
                 rendition,
                 blocks: &self.media[rendition].blocks,

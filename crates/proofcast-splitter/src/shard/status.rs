@@ -31,6 +31,7 @@ impl Shard {
             .timers
             .poll_periodic(Timer::Figures, now, FIGURE_INTERVAL)
         {
+            self.measure_uplink_usage(now);
             return self.report_status();
         }
         let status = self.create_status(&self.fed_counts);
@@ -67,6 +68,7 @@ impl Shard {
             member_heard_at: self.member_heard_at,
             follower_count: self.followers.count_followers(),
             spare_load: self.get_spare_load(),
+            uplink_surplus_kbps: self.uplink_surplus_kbps,
             deliveries: Default::default(),
             counters: ShardCounters {
                 repair_chunk_count: self.fallback.budget().granted_chunk_count(),

@@ -23,6 +23,10 @@ impl TeamTable {
         }
     }
 
+    pub fn shard_index(&self) -> usize {
+        self.shard_index
+    }
+
     pub fn team_count(&self) -> usize {
         self.teams.len()
     }

@@ -60,6 +60,7 @@ impl MediaPipeline {
                 .requests
                 .relies_on_cache(view.now + path.round_trip * 2)
                 || self.requests.gets_direct_pushes(view.now)
+                || self.requests.is_cache_impeded(view.now)
                 || self.is_link_overloaded,
             is_reliable: &|slot| self.requests.is_reliable(Source::Neighbor(slot)),
         })

@@ -41,6 +41,7 @@ pub(crate) struct MediaPipeline {
     pushes: PushRouter,
     /// When content of a stripe last arrived.
     stripe_received_at: Option<Time>,
+    has_down_switch: bool,
     /// Pushes would then fill the link with blocks after the switch, while earlier ones are missing.
     is_link_overloaded: bool,
     relay: RelayService,
@@ -74,6 +75,7 @@ impl MediaPipeline {
             pushes: PushRouter::new(),
             stripe_received_at: None,
             link_kbps: INITIAL_UPLINK_KBPS,
+            has_down_switch: false,
             is_link_overloaded: false,
             relay: RelayService::new(stream, config.identity.clone()),
             playout: Playout::default(),
@@ -95,10 +97,13 @@ impl MediaPipeline {
     /// See [`Playout::set_closing`].
     pub fn set_closing(&mut self, is_closing: bool) {
         self.playout.set_closing(is_closing);
+        (self.playout).update_exit_block(self.has_down_switch, &self.blocks);
     }
 
-    pub fn set_link_overloaded(&mut self, is_overloaded: bool) {
-        self.is_link_overloaded = is_overloaded;
+    /// A link that `is_overloaded` stays so while the switch `is_pending`.
+    pub fn set_down_switch(&mut self, is_pending: bool, is_overloaded: bool) {
+        self.has_down_switch = is_pending;
+        self.is_link_overloaded = is_pending && (is_overloaded || self.is_link_overloaded);
     }
 
     pub fn blocks(&self) -> &BlockBuffer {
@@ -441,9 +446,10 @@ impl MediaPipeline {
             self.availability
                 .poll_announcements(view, &self.blocks, max_count, random);
         signals.extend(self.poll_routes(view, path, uplink_kbps));
-        if path.is_some_and(|path| self.requests.poll_standing_request(view, path)) {
-            signals.push((Recipient::Splitter, Signal::StandingRequest));
-        }
+        let standing_request = path.and_then(|path| {
+            (self.requests).poll_standing_request(view, path, self.is_link_overloaded)
+        });
+        signals.extend(standing_request.map(|signal| (Recipient::Splitter, signal)));
         let direct_mode = (self.requests.gets_direct_pushes(now)).then_some(DeliveryMode::Direct);
         let path = path.map(|path| PathStatus {
             mode: direct_mode.or(path.mode),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_media::ResumePoint;
+use proofcast_media::{ResumePoint, VideoStart};
 use proofcast_proto::wire::PlayedPosition;
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, EpochCertificate, Fingerprint,
@@ -24,7 +24,7 @@ use media_order::{
     MAX_BLOCK_SPAN, Order, TimedPacket, find_order, list_timed_packets, measure_lag,
 };
 use source_tracker::SourceTracker;
-use switch_gate::{GateDecision, SwitchGate};
+use switch_gate::{GateDecision, SwitchGate, classify_block};
 
 /// No block is skipped within this time of a join, although its own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
@@ -72,6 +72,8 @@ pub(crate) struct Playout {
     has_switch_gap: bool,
     /// Whether a player is running, and so needs the blocks before the switch first.
     follows_switch: bool,
+    /// Set while the link is too slow for this rendition. The output then ends before that block, if it is known.
+    exit_block: Option<Option<BlockId>>,
     /// The position after the last played packet, in the epoch that had it.
     played_end_position: u64,
     gap_search: Option<GapSearch>,
@@ -153,7 +155,7 @@ impl Playout {
     pub fn into_next_rendition(mut self, now: Time) -> Self {
         self.gate.start_opening(now);
         Self {
-            follows_switch: !self.gate.is_open(),
+            follows_switch: self.played_sealed_at.is_some() || !self.gate.is_open(),
             gate: self.gate,
             ..Self::default()
         }
@@ -167,6 +169,25 @@ impl Playout {
     /// While `is_closing`, output stops before the next keyframe, until its block is overdue.
     pub fn set_closing(&mut self, is_closing: bool) {
         self.gate.set_closing(is_closing);
+    }
+
+    /// While `is_leaving`, no block from the next keyframe on is needed.
+    pub fn update_exit_block(&mut self, is_leaving: bool, blocks: &BlockBuffer) {
+        let first = BlockId(self.block.0 + u64::from(self.index > 0));
+        self.exit_block = (is_leaving && self.gate.is_closing()).then(|| {
+            (blocks.iterate_from(first))
+                .find(|(_, block)| matches!(classify_block(block), VideoStart::Keyframe(_)))
+                .map(|(id, _)| id)
+        });
+    }
+
+    pub fn needs_block(&self, id: BlockId) -> bool {
+        self.exit_block.flatten().is_none_or(|exit| id < exit)
+    }
+
+    /// Returns whether the first chunks of a block are the most useful, because they show a keyframe.
+    pub fn is_searching_keyframe(&self) -> bool {
+        self.exit_block == Some(None)
     }
 
     /// Keeps the first `position`, because a successor of the splitter may announce a later one.
@@ -267,7 +288,7 @@ impl Playout {
             // One of those whose manifest was lost would otherwise stall the successor for a play deadline.
             let may_have_media = is_sealed
                 && !(is_idle && next.is_some_and(|(_, block)| block.manifest().is_none()));
-            if self.enter_next_epoch(epochs, may_have_media, is_overdue || is_idle) {
+            if self.enter_next_epoch(epochs, blocks, may_have_media, is_overdue || is_idle) {
                 continue;
             }
             let Some((id, block)) = next.filter(|_| is_sealed) else {
@@ -296,14 +317,20 @@ impl Playout {
     fn enter_next_epoch(
         &mut self,
         epochs: &EpochTable,
+        blocks: &BlockBuffer,
         may_have_media: bool,
         is_overdue: bool,
     ) -> bool {
         let Some(successor) = epochs.get_successor(self.block.epoch()) else {
             return false;
         };
+        // The answer to a switch can name a block that its epoch has never sealed.
+        let awaits_first_block = self.follows_switch && self.position.is_none() && !may_have_media;
         let is_finished = self.position.unwrap_or(0) >= successor.first_position
-            || (!may_have_media && is_overdue);
+            || (!may_have_media && is_overdue)
+            || (awaits_first_block
+                && (blocks.iterate_from(successor.first_block))
+                    .any(|(_, block)| self.gate.can_open_at(block)));
         if is_finished {
             self.move_to(successor.first_block);
         }

@@ -57,6 +57,20 @@ impl SwitchGate {
         matches!(self.state, GateState::Open)
     }
 
+    pub fn is_closing(&self) -> bool {
+        matches!(self.state, GateState::Closing | GateState::Closed(_))
+    }
+
+    /// Returns whether the blocks before `block` are of no use to the next rendition.
+    pub fn can_open_at(&self, block: &Block) -> bool {
+        match self.state {
+            GateState::Opening(ResumePoint::BeforeKeyframe(time), _) => {
+                classify_block(block) == VideoStart::Keyframe(time)
+            }
+            _ => block.manifest().is_some(),
+        }
+    }
+
     /// Returns `None` if no video frame has been played.
     pub fn get_resume_point(&self) -> Option<ResumePoint> {
         match self.state {
@@ -99,10 +113,9 @@ impl SwitchGate {
         if self.is_open() {
             return GateDecision::Play;
         }
-        let data_count = block.manifest().map_or(0, |manifest| manifest.data_count());
-        let chunks = (0..data_count).map_while(|index| Some(&block.get_media(index)?[..]));
-        let is_whole = block.manifest().is_some() && chunks.clone().count() == data_count;
-        let keyframe = match VideoStart::classify(chunks) {
+        let is_whole = (block.manifest())
+            .is_some_and(|manifest| list_first_chunks(block).count() == manifest.data_count());
+        let keyframe = match classify_block(block) {
             VideoStart::Undecided if !is_whole && !is_overdue => return GateDecision::Wait,
             VideoStart::Keyframe(time) => Some(time),
             VideoStart::Undecided | VideoStart::Other => None,
@@ -157,13 +170,25 @@ impl ProductionTime {
     }
 }
 
+pub(super) fn classify_block(block: &Block) -> VideoStart {
+    VideoStart::classify(list_first_chunks(block))
+}
+
+/// Yields the media of `block` up to its first missing chunk.
+fn list_first_chunks(block: &Block) -> impl Iterator<Item = &[u8]> {
+    let data_count = block.manifest().map_or(0, |manifest| manifest.data_count());
+    (0..data_count).map_while(|index| Some(&block.get_media(index)?[..]))
+}
+
 #[cfg(test)]
 mod tests {
     use proofcast_media::{DEMO_CLIP, PACKET_SIZE};
-    use proofcast_proto::CHUNK_SIZE;
+    use proofcast_proto::{BlockHeader, CHUNK_SIZE};
 
     use super::*;
-    use crate::test_support::{Fixture, create_block, get_block_id, get_time, seal_block};
+    use crate::epoch_table::EpochBoundary;
+    use crate::playout::Playout;
+    use crate::test_support::*;
 
     const KEYFRAME_SIZE: usize = 2 * CHUNK_SIZE;
 
@@ -192,6 +217,49 @@ mod tests {
         gate.start_opening(get_time(0));
         assert_eq!(gate.check_block(first, false), GateDecision::Skip);
         assert_eq!(gate.check_block(later, false), GateDecision::PlayAfterGap);
+    }
+
+    #[test]
+    fn down_switch_needs_no_block_from_the_next_keyframe_on() {
+        let (fixture, _) = create_keyframe_blocks();
+        let mut playout = Playout::default();
+        playout.start_at(get_time(0), get_block_id(0), false);
+        playout.index = 1;
+        playout.set_closing(true);
+        for (is_leaving, expected) in [(true, [true, false, false]), (false, [true; 3])] {
+            playout.update_exit_block(is_leaving, &fixture.blocks);
+            assert_eq!(
+                [0, 1, 2].map(|n| playout.needs_block(get_block_id(n))),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn next_rendition_starts_at_once_if_its_keyframe_is_in_a_successors_epoch() {
+        let (old, keyframe) = create_keyframe_blocks();
+        let mut playout = Playout::default();
+        playout.set_closing(true);
+        let block = old.blocks.get_block(get_block_id(0)).unwrap();
+        assert_eq!(playout.gate.check_block(block, false), GateDecision::Wait);
+
+        let (now, mut fixture) = (get_time(100), Fixture::new(0));
+        let mut playout = playout.into_next_rendition(now);
+        playout.start_at(now, get_block_id(0), false);
+        (fixture.blocks).expect_block(get_block_id(0), now, millis(170));
+        let boundary = EpochBoundary {
+            first_position: CHUNK_SIZE as u64,
+            ..create_boundary(2)
+        };
+        let header = BlockHeader {
+            block: boundary.first_block,
+            position: boundary.first_position,
+            ..create_block(0, 100).header
+        };
+        (fixture.epochs).push_epoch(now, create_epoch(2), boundary, now);
+        fixture.store_block(&seal_block(header, keyframe.to_vec()), 0b11);
+        let output = playout.advance_cursor(now, millis(2_000), &fixture.blocks, &fixture.epochs);
+        assert_eq!((output.chunks.len(), output.discontinuity_count), (2, 0));
     }
 
     #[test]

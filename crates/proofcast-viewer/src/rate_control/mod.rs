@@ -19,8 +19,11 @@ use crate::api::RenditionReason;
 /// What the downlink is assumed to carry until it is measured.
 const INITIAL_DOWNLINK_KBPS: f64 = 2_800.0;
 
-/// In bitrates of a rendition: the downlink that a viewer needs to enter it, and to stay in it. Headers,
-/// parity and signals take 1.2, and the rest lets it finish the keyframe interval if the link halves.
+/// In bitrates of a rendition: what it takes with headers, parity and signals.
+const WIRE_RATIO: f64 = 1.2;
+
+/// Likewise, the downlink that a viewer needs to enter a rendition, and to stay in it. The rest lets it finish the
+/// keyframe interval if the link halves.
 const ENTRY_HEADROOM: f64 = 1.6;
 const MIN_HEADROOM: f64 = 1.5;
 
@@ -36,6 +39,9 @@ const CHANGED_BURST_RATIO: f64 = 0.75;
 /// A longer delay of a pong is a queue, and not jitter.
 const MIN_QUEUE_DELAY: Duration = millis(60);
 
+/// A link with the least headroom drains the queue of a keyframe within this time.
+const MAX_QUEUE_DURATION: Duration = millis(1_000);
+
 /// The lag is rising once it exceeds its usual peak by this much.
 const MIN_LAG_RISE: Duration = millis(120);
 
@@ -45,6 +51,10 @@ const LAG_PERIOD_COUNT: usize = 8;
 
 /// With a longer lag, as a part of the play deadline, the link is measured although it shows no queue.
 const LATE_RATIO: f64 = 0.45;
+
+/// With slower fetches, as a part of the play deadline, a viewer that the cache supplies would be late at its
+/// next loss or fall of the link.
+const MAX_FETCH_RATIO: f64 = 0.33;
 
 /// The interval between two probes is a third of the time since the last switch, within these bounds.
 const MIN_PROBE_INTERVAL: Duration = millis(2_000);
@@ -65,17 +75,22 @@ pub(crate) struct RateController {
     periods: VecDeque<Period>,
     skipped_chunk_count: u64,
     /// The longest queue that a pong has met since the last tick.
-    queue_delay: Duration,
+    queue_delay: Option<Duration>,
+    /// When the first and the last of the latest consecutive pongs that met a queue arrived.
+    queued_times: Option<(Time, Time)>,
     pinged_at: Time,
     probe: Option<Probe>,
     probe_id: u8,
     /// The rendition of the last tick, and when that began.
     current: Option<RenditionIndex>,
     entered_at: Time,
-    /// An up-switch adds to the lag, so it waits for a keyframe at which that is not rising.
+    /// An up-switch adds to the lag, so it waits for a keyframe at which that is not rising, and for some time
+    /// also for one that is not late.
     postpones_rise: bool,
     /// When the link last had a backlog.
     busy_at: Time,
+    /// When a queue last gave the link's rate. A probe would then add nothing but load.
+    measured_at: Time,
     fetched_at: Time,
     probed_at: Time,
     /// [`Symptoms::tight_burst_kbps`] at the last probe.
@@ -108,6 +123,8 @@ struct Symptoms {
     is_starved: bool,
     /// Whether it is starved, and a pong has just met a queue.
     is_full: bool,
+    /// Whether every pong of the last [`MAX_QUEUE_DURATION`] has met a queue.
+    has_standing_queue: bool,
     /// The rate of a full link. The bytes of a fetch count only once it is complete, so they give none.
     capacity_kbps: Option<f64>,
     /// The rate of the fastest recent burst, if that does not show the headroom of the current rendition.
@@ -126,6 +143,8 @@ pub(crate) struct PlaybackView<'a> {
     pub lag: Duration,
     /// Of all renditions.
     pub skipped_chunk_count: u64,
+    /// While the cache supplies the stream, the mean time of a fetch as a part of `play_deadline`.
+    pub fetch_ratio: Option<f64>,
     pub play_deadline: Duration,
     /// `None` while the splitter is silent or overloaded.
     pub round_trip: Option<Duration>,
@@ -146,7 +165,8 @@ impl RateController {
             fetches: ArrivalLog::new(),
             periods: VecDeque::new(),
             skipped_chunk_count: 0,
-            queue_delay: Duration::ZERO,
+            queue_delay: None,
+            queued_times: None,
             pinged_at: Time::MIN,
             probe: None,
             probe_id: 0,
@@ -154,6 +174,7 @@ impl RateController {
             entered_at: Time::MIN,
             postpones_rise: false,
             busy_at: Time::MIN,
+            measured_at: Time::MIN,
             fetched_at: Time::MIN,
             probed_at: Time::MIN,
             probed_burst_kbps: f64::INFINITY,
@@ -179,6 +200,12 @@ impl RateController {
         (self.downlink_kbps.unwrap_or(INITIAL_DOWNLINK_KBPS) / ENTRY_HEADROOM) as u32
     }
 
+    /// Returns whether the link may not carry `bitrate_kbps` with its headers and parity.
+    pub fn is_overloaded(&self, bitrate_kbps: u32) -> bool {
+        (self.downlink_kbps)
+            .is_none_or(|rate_kbps| rate_kbps < f64::from(bitrate_kbps) * WIRE_RATIO)
+    }
+
     pub fn is_probing(&self) -> bool {
         self.probe.is_some()
     }
@@ -198,7 +225,7 @@ impl RateController {
 
     /// Records how long a pong has waited in the downlink's queue.
     pub fn record_queue_delay(&mut self, delay: Duration) {
-        self.queue_delay = self.queue_delay.max(delay);
+        self.queue_delay = self.queue_delay.max(Some(delay));
     }
 
     pub fn record_padding(&mut self, now: Time, id: u8, sent_at: Time) {
@@ -219,7 +246,8 @@ impl RateController {
             (self.entered_at, self.busy_at) = (now, now);
         }
         let symptoms = self.observe_link(&view);
-        self.postpones_rise = symptoms.lag_rise > LAG_PERIOD;
+        self.postpones_rise = symptoms.lag_rise > LAG_PERIOD
+            || (view.is_late() && now - self.raised_at < MAX_PROBE_INTERVAL);
         self.cancel_fall(&view);
         let round_trip = view.round_trip.unwrap_or_default();
         if let Some(probe) = self.probe.take_if(|probe| probe.has_ended(now, round_trip)) {
@@ -231,9 +259,19 @@ impl RateController {
             self.busy_at = now;
         }
         if let Some(rate_kbps) = symptoms.capacity_kbps {
+            self.measured_at = now;
             self.apply_capacity(&view, rate_kbps);
         }
-        if symptoms.is_starved && self.is_delivery_failing(&view, symptoms.is_full) {
+        // The splitter may refuse the probe that would give the rate of a link that fetches fill.
+        if symptoms.has_standing_queue && now - self.measured_at > MAX_QUEUE_DURATION {
+            let index = RenditionIndex(view.current.0.saturating_sub(1));
+            self.lower_ceiling(now, index, RenditionReason::Downlink);
+        }
+        let is_cache_slow =
+            view.fetch_ratio > Some(MAX_FETCH_RATIO) && now - self.entered_at > view.play_deadline;
+        if is_cache_slow
+            || (symptoms.is_starved && self.is_delivery_failing(&view, symptoms.is_full))
+        {
             let index = RenditionIndex(view.current.0.saturating_sub(1));
             self.lower_ceiling(now, index, RenditionReason::Delivery);
         }
@@ -251,7 +289,8 @@ impl RateController {
 
     fn observe_link(&mut self, view: &PlaybackView) -> Symptoms {
         let (now, lag_rise) = (view.now, self.record_lag(view));
-        let queue_delay = std::mem::take(&mut self.queue_delay);
+        let has_standing_queue = self.record_queue_sample(now);
+        let queue_delay = self.queue_delay.take().unwrap_or_default();
         let get_peaks =
             |window| [&self.datagrams, &self.fetches].map(|log| log.get_peak_kbps(now, window));
         let [datagram_kbps, fetch_kbps] = match lag_rise > MIN_LAG_RISE || view.is_late() {
@@ -260,13 +299,15 @@ impl RateController {
         };
         let is_starved =
             datagram_kbps + fetch_kbps > view.get_bitrate_kbps(RenditionIndex::LOWEST) / 2.0;
-        // The queue of a probe is the probe's own.
-        let is_full = is_starved
-            && queue_delay >= MIN_QUEUE_DELAY
-            && self.probe.is_none()
-            && now - self.probed_at > LAG_PERIOD;
+        let has_queue = is_starved && queue_delay >= MIN_QUEUE_DELAY;
+        // The queue of a probe is the probe's own, but it drains at the link's rate like any other.
+        let is_full = has_queue && self.probe.is_none() && now - self.probed_at > LAG_PERIOD;
         // The link may have been idle before the queue formed.
         let busy_duration = queue_delay.clamp(RATE_WINDOW / 3, RATE_WINDOW);
+        // One burst on an idle link fills no window, and would give a lower rate.
+        let queued_duration =
+            (self.queued_times).map_or(Duration::ZERO, |(first, last)| last - first);
+        let is_measurable = queued_duration + queue_delay >= RATE_WINDOW / 2;
         let has_slight_queue = queue_delay >= MIN_QUEUE_DELAY / 2;
         let bitrate_kbps = view.get_bitrate_kbps(view.current);
         let may_be_tight = view.current > RenditionIndex::LOWEST
@@ -276,13 +317,28 @@ impl RateController {
             has_slight_queue,
             is_starved,
             is_full,
-            capacity_kbps: (is_full && fetch_kbps * 2.0 < datagram_kbps)
+            has_standing_queue,
+            capacity_kbps: (has_queue && is_measurable && fetch_kbps * 2.0 < datagram_kbps)
                 .then(|| datagram_kbps.max(get_peaks(busy_duration)[0])),
             tight_burst_kbps: (may_be_tight.then(|| get_peaks(RATE_WINDOW / 5).iter().sum()))
                 .filter(|rate_kbps| {
                     (bitrate_kbps / 2.0..bitrate_kbps * MIN_HEADROOM).contains(rate_kbps)
                 }),
         }
+    }
+
+    /// Returns whether the queue has stood for [`MAX_QUEUE_DURATION`] in the current rendition.
+    fn record_queue_sample(&mut self, now: Time) -> bool {
+        let Some(delay) = self.queue_delay else {
+            return false;
+        };
+        let started_at = (self.queued_times)
+            .filter(|(_, last_at)| now - *last_at <= LAG_PERIOD)
+            .map_or(now, |(first_at, _)| first_at);
+        self.queued_times = (delay >= MIN_QUEUE_DELAY).then_some((started_at, now));
+        // The queue after a switch is that of the previous rendition, and of the blocks that were held back.
+        delay >= MIN_QUEUE_DELAY
+            && now - started_at.max(self.entered_at + MAX_QUEUE_DURATION) >= MAX_QUEUE_DURATION
     }
 
     /// Returns whether chunks keep missing their deadline, or are about to. Repeated datagrams can fill a link
@@ -397,7 +453,7 @@ impl RateController {
         let (now, index) = (view.now, self.get_index());
         let get_needed_kbps = |index| view.get_bitrate_kbps(index) * ENTRY_HEADROOM;
         let idle_duration = now - self.probed_at;
-        if self.probe.is_some() || index < view.current {
+        if self.probe.is_some() || index < view.current || now - self.measured_at < LAG_PERIOD {
             return None;
         }
         // Only a probe gives the rate of a link that fetches fill.
@@ -406,13 +462,17 @@ impl RateController {
                 && idle_duration > MIN_PROBE_INTERVAL / 2)
                 .then(|| view.get_bitrate_kbps(view.current));
         }
+        let has_queue = (self.queued_times).is_some_and(|(_, last_at)| now - last_at < LAG_PERIOD);
         let is_late = symptoms.is_starved && view.is_late();
         let recovery_duration =
             LAG_PERIOD * (1 + u32::from(symptoms.is_starved) + u32::from(is_late));
         if self.is_held(now)
+            || (has_queue && symptoms.is_starved && view.fetch_ratio.is_none())
             || index > view.current
             || now - self.busy_at < recovery_duration
             || get_needed_kbps(view.limit) == 0.0
+            // A late viewer has no capacity for a probe, and in the lowest rendition no use for one.
+            || (is_late && view.current == RenditionIndex::LOWEST && symptoms.lag_rise > MIN_LAG_RISE)
         {
             return None;
         }

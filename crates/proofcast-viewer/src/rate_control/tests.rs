@@ -11,7 +11,7 @@ const PLAY_DEADLINE: Duration = millis(2_000);
 const BASE_LAG: Duration = millis(250);
 
 /// In bitrates of the rendition.
-const WIRE_RATIO: f64 = 1.15;
+const MODEL_WIRE_RATIO: f64 = 1.15;
 
 #[derive(Clone, Copy)]
 struct Conditions {
@@ -24,6 +24,8 @@ struct Conditions {
     burst_size: f64,
     /// The rate at which the splitter sends padding, or 0 if it sends none.
     padding_kbps: f64,
+    /// Set if the cache supplies the stream: the time of a fetch in the top rendition, in play deadlines.
+    fetch_ratio: Option<f64>,
 }
 
 /// The changes of the rendition, each with its time in milliseconds.
@@ -40,6 +42,7 @@ const FAST_LINK: Conditions = Conditions {
     block_delay: Duration::ZERO,
     burst_size: 0.0,
     padding_kbps: 1e6,
+    fetch_ratio: None,
 };
 
 #[test]
@@ -141,6 +144,20 @@ fn slow_or_missing_padding_changes_no_rendition() {
 }
 
 #[test]
+fn standing_queue_of_fetches_lowers_the_rendition_although_no_probe_is_answered() {
+    let outcome = run_viewer(3, 20_000, |time_ms| Conditions {
+        link_kbps: if time_ms < 8_000 { 50_000.0 } else { 6_200.0 },
+        padding_kbps: 0.0,
+        fetch_ratio: Some(0.1),
+        ..FAST_LINK
+    });
+    assert!(
+        matches!(outcome.switches[..], [(..12_500, 2)]),
+        "{outcome:?}"
+    );
+}
+
+#[test]
 fn probes_take_under_3_percent_of_a_steady_link_and_nothing_at_the_top() {
     let outcome = run_viewer(1, 300_000, |_| Conditions {
         link_kbps: 3_000.0,
@@ -164,14 +181,18 @@ fn run_viewer(start: u8, duration_ms: u64, get_conditions: impl Fn(u64) -> Condi
     let mut padding = VecDeque::<(Time, u8, Time)>::new();
     for time_ms in (TICK_MS..duration_ms).step_by(TICK_MS as usize) {
         let (now, conditions) = (get_time(time_ms), get_conditions(time_ms));
-        let wire_kbps = f64::from(BITRATES_KBPS[current.as_usize()]) * WIRE_RATIO;
+        let wire_kbps = f64::from(BITRATES_KBPS[current.as_usize()]) * MODEL_WIRE_RATIO;
         let gain_ms =
             (time_ms as f64 - received_ms).min(TICK_MS as f64 * conditions.link_kbps / wire_kbps);
         let interval_index = received_ms as u64 / KEYFRAME_INTERVAL_MS;
         received_ms += gain_ms;
         // The padding of a probe precedes the media in the queue.
         if padding.front().is_none_or(|entry| entry.0 > now) || conditions.padding_kbps < 1e6 {
-            controller.record_datagram(now, (gain_ms * wire_kbps / 8.0) as usize);
+            let size = (gain_ms * wire_kbps / 8.0) as usize;
+            match conditions.fetch_ratio {
+                Some(_) => controller.record_fetch(now, size),
+                None => controller.record_datagram(now, size),
+            }
         }
         while let Some((arrived_at, id, sent_at)) = padding.pop_front_if(|entry| entry.0 <= now) {
             controller.record_datagram(now, CHUNK_WIRE_SIZE);
@@ -195,6 +216,7 @@ fn run_viewer(start: u8, duration_ms: u64, get_conditions: impl Fn(u64) -> Condi
             limit: RenditionIndex(3),
             lag,
             skipped_chunk_count,
+            fetch_ratio: (conditions.fetch_ratio).map(|ratio| ratio * wire_kbps / 6_900.0),
             play_deadline: PLAY_DEADLINE,
             round_trip: Some(millis(60)),
         });

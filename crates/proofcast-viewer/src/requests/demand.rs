@@ -144,6 +144,7 @@ impl RequestView<'_> {
         }
         (demands.iter_mut()).for_each(|demand| self.await_backlog_bursts(demand));
         demands.retain(|demand| demand.deadline - now > self.get_round_trip() + queue_delay);
+        demands.retain(|demand| self.playout.needs_block(demand.id));
         demands.sort_by_key(|demand| demand.is_backlog);
         demands
     }

@@ -107,6 +107,13 @@ impl DownlinkEstimator {
         !self.get_queue_delay(now).is_zero()
     }
 
+    /// Returns whether a recent pong has met no queue.
+    pub fn has_no_queue(&self, now: Time) -> bool {
+        (self.queue_delay).is_some_and(|(delay, sampled_at)| {
+            delay < MIN_QUEUE_DELAY && now - sampled_at < SAMPLE_LIFETIME
+        })
+    }
+
     /// Returns whether the downlink has a queue, or has recently proven too narrow for bursts.
     pub fn is_narrow(&self, now: Time) -> bool {
         self.is_congested(now) || !self.accepts_bursts(now)

@@ -15,6 +15,7 @@ mod request_budget;
 mod request_table;
 mod selection;
 mod sources;
+mod splitter_preference;
 mod standing_request;
 mod supplier_reporter;
 
@@ -28,7 +29,7 @@ use proofcast_proto::wire::{BlockSignal, DeliveryMode};
 use proofcast_proto::{Backoff, BlockId, ContentSet, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
-use crate::messages::{PathStatus, Recipient};
+use crate::messages::Recipient;
 use crate::peers::PeerTable;
 use crate::quota::Quota;
 use crate::stream_view::StreamView;
@@ -90,6 +91,8 @@ pub(crate) struct RequestScheduler {
     cache_failure_deadline: Option<Time>,
     cache_backoff: Backoff,
     standing: StandingRequest,
+    /// Whether the cache supplied the stream at the last poll, and neither the team nor the splitter did.
+    has_only_cache: bool,
     cache_reliance: CacheReliance,
     request_count: u64,
     failed_request_count: u64,
@@ -121,6 +124,7 @@ impl RequestScheduler {
             cache_failure_deadline: None,
             cache_backoff: Backoff::new(REFUSAL_RETRY_DELAY, MAX_CACHE_RETRY_DELAY),
             standing: StandingRequest::default(),
+            has_only_cache: false,
             cache_reliance: CacheReliance::new(),
             request_count: 0,
             failed_request_count: 0,
@@ -136,19 +140,6 @@ impl RequestScheduler {
         if previous.downlink.is_congested(now) {
             self.downlink = previous.downlink;
         }
-    }
-
-    /// Returns whether to send a [`proofcast_proto::wire::Signal::StandingRequest`] now.
-    pub fn poll_standing_request(&mut self, view: StreamView, path: PathStatus) -> bool {
-        // A tab's path to the splitter is TCP too.
-        let has_udp = path.is_address_proven && !path.is_tunneled && !view.peers.has_channels();
-        let has_neighbors = self.has_reliable_neighbor(view.peers);
-        has_udp && self.standing.poll_renewal(view.now, has_neighbors)
-    }
-
-    /// Returns whether the splitter pushes every block, as it does in a small team.
-    pub fn gets_direct_pushes(&self, now: Time) -> bool {
-        self.standing.is_served(now)
     }
 
     pub fn request_count(&self) -> u64 {
@@ -281,7 +272,7 @@ impl RequestScheduler {
             .and_then(|(sender, block)| block.resolve_contents(sender, content, Some(received_at)));
         self.downlink.record_content(request.is_some());
         if sender == Some(Source::Splitter) && request.is_none() && content.has_manifest() {
-            self.standing.record_push(received_at);
+            self.record_direct_push(received_at);
         }
         if let Some((request, count)) = request
             && request.source.is_splitter()
@@ -316,6 +307,7 @@ impl RequestScheduler {
         sender: Source,
         signal: &BlockSignal,
     ) {
+        self.check_refused_push(view.now, sender, signal);
         let Some(block) = self.requests.find_block_mut(signal.block) else {
             return;
         };
@@ -421,7 +413,9 @@ impl RequestScheduler {
             |source| !matches!(source, Source::Connection(id) if !view.connections.contains(&id)),
         );
 
-        let has_neighbors = !view.is_tunneled() && self.has_reliable_neighbor(view.stream.peers);
+        let has_neighbors = !view.is_tunneled()
+            && self.has_reliable_neighbor(view.stream.peers)
+            && !self.avoids_neighbors(now);
         self.downlink.update_rates(now, stream_rate);
         let is_congested = self.downlink.is_congested(now);
         // A narrow downlink would take many seconds to catch up on what it missed while joining, with
@@ -438,7 +432,7 @@ impl RequestScheduler {
         let is_direct = (view.path)
             .is_some_and(|path| !path.is_tunneled && path.mode == Some(DeliveryMode::Direct));
         let cache = self.sources.get_record(Source::Cache);
-        let has_only_cache = self.has_reliable_cache()
+        self.has_only_cache = self.has_reliable_cache()
             && cache.has_delivered_since(now - view.stream.delivery.play_deadline() / 2)
             && !has_neighbors
             && !is_direct
@@ -462,7 +456,7 @@ impl RequestScheduler {
                 has_late_shortfall |= is_late(view, &demand);
             }
             if self.relies_on_cache(demand.sealed_at)
-                || (has_only_cache && policy.uses_cache && !demand.is_backlog)
+                || (self.has_only_cache && policy.uses_cache && !demand.is_backlog)
             {
                 policy = policy.prefer_cache(view, &demand);
             }
@@ -565,38 +559,6 @@ impl RequestScheduler {
             self.sample_due_at = Some(now);
         }
         outgoing
-    }
-
-    /// The splitter answers by UDP in one round trip. That is sooner than a slow cache, and after a switch
-    /// sooner than a new connection or a new neighbor.
-    fn prefer_splitter(
-        &self,
-        view: &RequestView,
-        demand: &Demand,
-        has_neighbors: bool,
-        policy: &mut Policy,
-    ) {
-        let Some(path) = view
-            .path
-            .filter(|path| !path.is_tunneled && !view.stream.peers.has_channels())
-        else {
-            return;
-        };
-        let is_switching =
-            view.playout.follows_switch() && demand.precedes_bursts && demand.is_sealed;
-        // Neighbors that have delivered nothing yet may be hostile, and these viewers have no time to find out.
-        let now = view.stream.now;
-        let distrusts_neighbors =
-            self.standing.is_served(now) || (is_switching && self.downlink.is_narrow(now));
-        policy.uses_splitter |= is_switching && (distrusts_neighbors || !has_neighbors);
-        policy.prefers_fallback |= distrusts_neighbors && policy.uses_splitter && !path.is_refused;
-        let is_direct = path.mode == Some(DeliveryMode::Direct);
-        if policy.uses_splitter && (is_switching || (is_direct && self.standing.is_cache_slow())) {
-            policy.uses_cache &= path.is_refused
-                || path.is_overloaded()
-                || !self.splitter_budget.has_credit(view.stream.now)
-                || self.sources.get_record(Source::Splitter).is_refusing();
-        }
     }
 
     /// Returns how many more chunks the downlink can take. A request occupies the window only for as

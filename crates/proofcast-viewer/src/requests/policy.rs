@@ -17,7 +17,7 @@ use crate::stream_view::StreamView;
 const LATE_DEADLINE_RATIO: f64 = 0.6;
 
 /// With less than this part left, or less than two timeouts, the cache and the splitter are asked.
-const FALLBACK_DEADLINE_RATIO: f64 = 0.4;
+pub(super) const FALLBACK_DEADLINE_RATIO: f64 = 0.4;
 
 /// With more than this part left, no other source repeats the fetch of a cache that works. On a narrow link,
 /// each repetition would make the next fetches late.
@@ -40,6 +40,10 @@ pub(super) struct Policy {
     pub has_had_time: bool,
     /// Whether the team sends nothing of the block unasked, and the cache supplies it in one fetch.
     pub relies_on_cache: bool,
+    /// Whether what the cache has yet to deliver is requested again.
+    pub repeats_fetches: bool,
+    /// Whether neighbors go last, even after a source that has failed the block.
+    pub distrusts_neighbors: bool,
 }
 
 impl Policy {
@@ -244,6 +248,8 @@ impl PolicySelector {
                 && !demand.precedes_bursts
                 && !demand.is_backlog,
             relies_on_cache: false,
+            repeats_fetches: false,
+            distrusts_neighbors: false,
         };
         let is_near_miss = remaining_time
             < delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO)

@@ -121,6 +121,13 @@ impl BlockRequests {
         (self.requests.iter()).any(|request| request.is_expired && request.source.uses_tcp())
     }
 
+    /// Returns whether a request to `source` has timed out without any content.
+    pub fn has_unanswered_request(&self, source: Source) -> bool {
+        (self.requests.iter()).any(|request| {
+            request.source == source && request.is_expired && request.progressed_at.is_none()
+        })
+    }
+
     pub fn has_failure(&self) -> bool {
         !self.retry_times.is_empty() || !self.excluded_sources.is_empty()
     }

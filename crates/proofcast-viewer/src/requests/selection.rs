@@ -70,9 +70,10 @@ impl Selector<'_> {
         // The last resort leaves no time to wait out the timeout of a neighbor that is overdue.
         let overdue_before = self.view.stream.now - (self.view.get_round_trip() + SOURCE_DELAY * 2);
         let is_overdue = |request: &Request| {
-            policy.prefers_fallback
-                && request.source.is_neighbor()
-                && request.sent_at < overdue_before
+            (policy.repeats_fetches && request.source == Source::Cache)
+                || (policy.prefers_fallback
+                    && request.source.is_neighbor()
+                    && request.sent_at < overdue_before)
         };
         let awaited = (open_requests.filter(|request| !request.is_probe && !is_overdue(request)))
             .map(|request| (request.pending & demand.contents) - demand.expected);
@@ -141,6 +142,10 @@ impl Selector<'_> {
                 let is_exhausted =
                     in_flight_count >= missing_count && (offer - pending).chunk_count() == 0;
                 let chunk_mask = if is_exhausted { offer } else { offer - pending }.chunk_mask();
+                let max_offset = match self.view.playout.is_searching_keyframe() {
+                    true => 0,
+                    false => demand.data_count,
+                };
                 let contents = match candidate.source {
                     Source::Cache if self.count_fetches(demand, &requests) >= max_fetch_count => {
                         break;
@@ -154,10 +159,10 @@ impl Selector<'_> {
                     Source::Cache => select_range(chunk_mask, count, MAX_RANGE_GAP),
                     // Nothing of a block is usable without the manifest, so two sources may send it.
                     _ if manifest_count < 2 => {
-                        select_chunks(chunk_mask, demand.data_count, count, random)
+                        select_chunks(chunk_mask, demand.data_count, max_offset, count, random)
                             | (offer & ContentSet::MANIFEST)
                     }
-                    _ => select_chunks(chunk_mask, demand.data_count, count, random),
+                    _ => select_chunks(chunk_mask, demand.data_count, max_offset, count, random),
                 };
                 if contents.is_empty() {
                     break;
@@ -240,7 +245,10 @@ impl Selector<'_> {
             };
 
         let availability = view.availability.get_block(demand.id);
-        let neighbor_tier = if policy.prefers_fallback { 3 } else { 0 };
+        let neighbor_tier = match policy.distrusts_neighbors {
+            true => u8::MAX,
+            false => 3 * u8::from(policy.prefers_fallback),
+        };
         for (slot, quotas) in (view.stream.peers.list_suppliers()).filter(|_| !view.is_tunneled()) {
             let source = Source::Neighbor(slot);
             let announced = availability.map_or(ContentSet::EMPTY, |block| block.get_offer(slot))
@@ -365,16 +373,17 @@ impl Selector<'_> {
 }
 
 /// Returns up to `count` chunks of `chunk_mask`. Data precedes parity, because it plays without
-/// decoding. The start is random, so that viewers who lack the same chunks get different ones to pass on.
+/// decoding. The start is random up to `max_offset`, so that viewers who lack the same chunks get different ones to pass on.
 fn select_chunks(
     chunk_mask: u64,
     data_count: usize,
+    max_offset: usize,
     count: usize,
     random: &mut impl Rng,
 ) -> ContentSet {
     let (data_mask, skipped_mask) = (
         chunk_mask & create_mask(data_count),
-        create_mask(random.random_range(0..=data_count)),
+        create_mask(random.random_range(0..=max_offset)),
     );
     let masks = [
         data_mask & !skipped_mask,

@@ -57,6 +57,7 @@ impl Viewer {
         let incomplete = (self.media.blocks().iterate_from(playout.current_block()))
             .find(|(_, block)| !block.is_complete());
         let paths = (self.session.paths()).filter(|paths| paths.is_healthy(now));
+        let fetch_ratio = self.media.requests().get_fetch_ratio();
         let action = self.rates.poll_action(PlaybackView {
             now,
             catalog,
@@ -64,6 +65,7 @@ impl Viewer {
             limit,
             lag: incomplete.map_or(Duration::ZERO, |(_, block)| now - block.sealed_at()),
             skipped_chunk_count: self.media.get_counters().skipped_chunk_count,
+            fetch_ratio,
             play_deadline: self.session.delivery().play_deadline(),
             round_trip: (paths.map(SplitterPaths::get_status))
                 .filter(|path| {
@@ -73,8 +75,14 @@ impl Viewer {
                 })
                 .map(|path| path.round_trip),
         });
-        let is_overloaded = (self.rates.get_ceiling()).is_some_and(|(index, _)| index < current);
-        self.media.set_link_overloaded(is_overloaded);
+        let is_falling = (self.rates.get_ceiling()).is_some_and(|(index, _)| index < current);
+        let bitrate_kbps = catalog
+            .renditions
+            .get(current)
+            .map_or(0, |entry| entry.bitrate_kbps);
+        // A full link gives no rate while fetches fill it.
+        let is_overloaded = self.rates.is_overloaded(bitrate_kbps) || fetch_ratio.is_some();
+        self.media.set_down_switch(is_falling, is_overloaded);
         self.session.set_ceiling(self.rates.get_ceiling());
         match action {
             Some(RateAction::SendPing) => self.session.request_ping(PingUrgency::Retry),
