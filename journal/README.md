@@ -136,6 +136,7 @@ Each entry has a problem, the options with their numbers, and what failed. Entri
 - [ladder-ingest](ladder-ingest.md): A ladder in one process
 - [rendition-switch](rendition-switch.md): The switch between renditions
 - [rate-control](rate-control.md): The viewer's choice of a rendition
+- [cellular-viewers](cellular-viewers.md): The errored seconds of phones on a ladder
 
 ## Players and devices
 

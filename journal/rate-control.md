@@ -76,6 +76,8 @@ An urgent delta would change every switch, and the members that follow bulletins
 It also repeats the last 5 s of bans to a team that arrives from a lost group. Seed 112 of `lab faults --kind ladder` fell from 5,016 to 2,795 ms. Each case has a protocol test; `final.toml` has not been run since.
 
 ## What remains
+[The errored seconds of phones](cellular-viewers.md) has the later changes and figures.
+
 | Work | Detail |
 |---|---|
 | The late expulsions above | Confirm the fix at full size. |

@@ -28,7 +28,7 @@ outage for a stream without timestamps. The last played packet and its continuit
 **Cost.** A file that a restarted splitter replays within 10 s of its first start looks like a lag, and viewers wait for it.
 
 ## Left
-- In a byte-exact loop, a lag of over half the period looks like a lead. A viewer that has not played across the seam cannot order the packets before it. The expected failure is `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing`.
+- In a byte-exact loop, a lag of over half the period looks like a lead. No sound rule exists: a lag of L and a lead of the period less L give the same bytes at the same times, and the output equals that of a forward gap. A viewer that has not played across the seam cannot order the packets before it. The expected failure is `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing`.
 - A stream without timestamps can still rewind a new viewer into a gap of [its history](bugs/separate-encoder-freezes-new-viewer.md), if the new feed lags.
 
 The schedules first exempted a viewer's first block from the count of gaps. A discontinuity in it now counts, and the exemption is gone.

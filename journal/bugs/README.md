@@ -299,6 +299,8 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `minority_site_gets_no_takeover` | A minority site played nothing | **Fixed** | `random_partitions_spare_unaffected_viewers_and_end_with_all_playing` | [minority-site-gets-no-takeover](minority-site-gets-no-takeover.md) |
 | `separate_encoder_freezes_new_viewer` | A new viewer waited for another encoder | **Fixed** for viewers with a session. | `new_viewer_does_not_wait_for_a_separate_encoder_with_lower_timestamps` | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
 | `cache_viewer_rewinds_on_group_change` | A change of group rewound a cache viewer | **Fixed** | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](../rewinds-on-lagging-feeds.md) |
+| Separate encoders | An audio timestamp repeats at a failover | **As documented**: only at the marked gap | `timestamps_of_a_separate_encoder_step_back_only_at_a_marked_gap` | [timestamps-of-a-separate-encoder](timestamps-of-a-separate-encoder.md) |
+| Catalog | A region's viewers never switched up | **Fixed** | `changes_of_the_catalog_between_two_blocks_share_one_description` | [stale-catalog](stale-catalog.md) |
 | Takeover | A plain takeover skipped 1 to 5 chunks | **Fixed** | `takeover_inside_a_frame_that_exceeds_a_block_loses_nothing` | [rewinds-on-lagging-feeds](../rewinds-on-lagging-feeds.md) |
 | `takeover_during_join_skips_media` | A takeover during a join skipped 1 s | **Fixed** | `viewer_that_began_to_play_during_its_second_join_continues_at_the_first_block_of_the_successor` | [takeover-during-join](takeover-during-join.md) |
 | Takeover seed 10 | A partly played block expired early | **Fixed** | `random_fault_schedules_pass` | [partly-played-block](partly-played-block.md) |
@@ -380,7 +382,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Impossible to fix** in this build, because the earlier one decides to exit. No expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Bans | An old or missing seal bans the wrong account, or none | **Impossible to fix** without a new proof format. No expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Bans | A restored backup in which a host had stopped hides its later bans | **Impossible to fix**: the inputs are those of a start after a clean stop. | XF: `host_that_ran_after_a_restored_backup_is_awaited` | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
-| Rewinds | A move repeats media in a short loop, or without timestamps | **Narrowed** without timestamps: seeds 228, 265 and 297 of 300 still rewind, and have no expected failure. **Open** for short loops: no attempt. | `takeover_right_after_a_gap_repeats_nothing`, XF: `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing` | [rewinds-on-lagging-feeds](../rewinds-on-lagging-feeds.md) |
+| Rewinds | A move repeats media in a short loop, or without timestamps | **Narrowed** without timestamps: seeds 228, 265 and 297 of 300 still rewind, and have no expected failure. **Open** for short loops, where no sound rule exists. | `takeover_right_after_a_gap_repeats_nothing`, XF: `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing` | [rewinds-on-lagging-feeds](../rewinds-on-lagging-feeds.md) |
 | Cache | A new cache viewer waits up to 10 s for another encoder | **Fixed** | `new_viewer_plays_a_separate_encoder_within_half_a_second` | [forward-only-output](../forward-only-output.md) |
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Fixed** for the viewer. **Open** and unconfirmed for the feed report: no attempt, no expected failure. | `cache_viewer_plays_again_after_the_clock_of_the_splitter_has_stood_still` | [suspended-splitter-clock](suspended-splitter-clock.md) |
