@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 
 use super::run_scenario;
 use super::tests::load_plan;
+use crate::plan::Plan;
 use crate::report::Report;
 use crate::scenario::Metric;
 
@@ -151,4 +152,12 @@ fn run_at_low_bitrate(name: &str, overrides: &[&str]) -> Report {
     let overrides = (overrides.iter()).chain(&["stream.bitrate_steps.0.bitrate_kbps=300"]);
     let plan = load_plan(name, &Vec::from_iter(overrides.map(ToString::to_string)));
     run_scenario(&plan, NonZeroUsize::MIN, |_| {})
+}
+
+/// The feed of a cut-off sealer loses 112 packets, which its continuity counter does not show.
+#[test]
+fn gap_without_a_sign_is_not_filled_after_the_heal() {
+    let scenario = crate::campaign::create_partition_scenario(4_400_003);
+    let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
+    assert_eq!(report.metrics[&Metric::InvalidPlayedChunkCount], 0.0);
 }

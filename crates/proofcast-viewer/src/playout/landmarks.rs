@@ -186,6 +186,19 @@ impl Landmarks {
         }
     }
 
+    /// If `chunks` have a landmark at its position and another packet at the next one's, their source has packets
+    /// between the two that the played one has lost without a sign.
+    pub fn record_hidden_gap<'a>(&mut self, chunks: impl Iterator<Item = (u64, &'a [u8])>) {
+        let chunks = Vec::from_iter(chunks);
+        let results = Vec::from_iter(self.history.iter().map(|played| {
+            (chunks.iter()).find_map(|(position, bytes)| played.compare_with(*position, bytes))
+        }));
+        let index = (results.array_windows()).position(|pair| *pair == [Some(false), Some(true)]);
+        if let Some(index) = index {
+            self.history[index + 1].precedes_gap = true;
+        }
+    }
+
     /// Makes the last played packet a landmark, so that a repeat of less than [`MIN_LANDMARK_DISTANCE`] matches.
     pub fn add_end_landmark(&mut self) {
         let position = self.end_position.wrapping_sub(PACKET_SIZE as u64);

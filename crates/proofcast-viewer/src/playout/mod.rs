@@ -425,6 +425,7 @@ impl Playout {
             (self.position, self.epoch_entry.is_lagging) = (None, true);
         }
         self.landmarks.add_end_landmark();
+        (self.landmarks).record_hidden_gap(list_chunks(blocks, self.block));
         let alignment = self.landmarks.align_with(list_chunks(blocks, self.block));
         self.position =
             (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);

@@ -242,6 +242,10 @@ impl RateController {
         });
         // The link has not been tested with a higher rendition than the user allows.
         ceiling.index = ceiling.index.min(view.limit.max(view.current));
+        // A link that has just fallen may fall again, so the hold lasts from the switch itself.
+        if self.current > Some(view.current) {
+            self.lowered_at = now;
+        }
         if self.current.replace(view.current) != Some(view.current) {
             (self.entered_at, self.busy_at) = (now, now);
         }
