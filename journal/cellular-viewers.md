@@ -49,11 +49,29 @@ The first copy had a few televisions, whose direct feeds took half of the uplink
 | One burst gives no rate, and only an overloaded link pauses | 127; 92 | 20; 24 |
 | A first standing request is refused too | 73; 88 | |
 
+The steps together made `limits/ladder_dip.toml` fail, with 6.04 switches a minute for 4.58. A lagging viewer fell two renditions, and rose one 2 s after that decision, just before its link halved again.
+The hold now lasts from the switch.
+
 | Rejected | Result |
 |---|---|
 | A shallower down-switch, with 0.75 for the lag's factor of 1.5, to stay out of the attackers' rendition | Wi-Fi: 72; 56, against 20; 24 |
 | Keeping the neighbors' pushes until the switch on a link of 1.1 bitrates | Wi-Fi: 29, against 20 |
 | Requesting from the splitter until the switch, although there are neighbors | Wi-Fi: 36, against 20 |
+
+## At full size
+`final.toml`, seed 9001, in `sim`. The second run has the steps up to the limit on a fetch's time. The file still fails.
+
+| | Before | After | Required |
+|---|---|---|---|
+| Error-free, cellular: west; east | 95.3%; 88.9% | 98.2%; 95.9% | 99% |
+| Wi-Fi: west; east | 98.2%; 97.3% | 99.45%; 97.8% | 99% |
+| Televisions, worst class | 98.9% | 99.9% | 99% |
+| On time, worst class | 95.7% | 98.5% | 99% |
+| Bitrate ratio, worst class | 0.85 | 0.80 | 0.75 |
+| Offload; local peer traffic | 0.876; 0.99 | 0.887; 0.99 | 0.85; 0.9 |
+| Slowest expulsion; failover | 6.6 s; 0.9 s | 4.1 s; 1.9 s | 5 s; 3 s |
+
+No change concerns expulsions, so that difference is chance.
 
 ## What remains
 | Work | Detail |

@@ -29,6 +29,13 @@ The gate now notes the block of such packets, and accepts only a keyframe that w
 in the full downlink, and was 0.5 to 1.1 s late. So it compares the sealer's times within an epoch. It also no longer stays closed before a keyframe that a new epoch's overlapping block has played,
 which was found by reading. After both, 500 schedules played no invalid chunk. One had an expulsion of 5,016 ms (seed 112).
 
+## A sealer's loss during a switch
+The answer to a switch can name the next block, which a sealer that stops then never seals. The new playout has no position, so it waited out its 3 s of grace before it entered the successor's epoch.
+It now enters that as soon as a block there has the awaited keyframe. On real processes the stall of 3.1 s came in the second attempt before, and in none of 35 after.
+`next_rendition_starts_at_once_if_its_keyframe_is_in_a_successors_epoch` replaces the script of that bug.
+
+Rejected: treating the first played packets as the rest of an unknown keyframe. A stream without presentation times then stalled for 12 s at every switch.
+
 ## Measured
 `final.toml`, seed 1, in `sim`: 714 viewers, 135 attackers, four renditions, and every viewer at its limit. No invalid chunk was played, no number was reused, and no expulsion was missed or wrongful.
 It fails on delivery, with 48% error-free seconds, for two reasons:

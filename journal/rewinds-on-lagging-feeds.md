@@ -33,6 +33,11 @@ outage for a stream without timestamps. The last played packet and its continuit
 
 The schedules first exempted a viewer's first block from the count of gaps. A discontinuity in it now counts, and the exemption is gone.
 
+## A gap without a sign
+In `lab faults --kind partition --replay 4400003`, viewers played 144 invalid chunks. The stream has no timestamps, and the feed of a cut-off sealer lost 112 packets, a multiple of 16.
+Its blocks were under 600 ms apart, so neither a counter nor a silence marked the gap. After the heal, the other epoch contradicted the newest landmark, but with no known gap nothing was searched.
+Now a matching landmark that is followed by a contradicted one marks a gap between them (`gap_without_a_sign_is_not_filled_after_the_heal`).
+
 ## A regression of this fix
 
 In 6 of 32 plain takeovers on real processes a viewer skipped 1 to 5 chunks, against 0 of 32 before. The first guess was a keyframe longer than a block, with the newest landmark in a block
