@@ -49,3 +49,7 @@ At 50a5678, 1.3 times the CPU with stalls of 0.3 s was harmless. With 1.4 times,
 I had expected the late viewers' own sockets to be the cause, but the driver already drains them before its timers run. The fourth cause showed only in a log of the splitter's plans.
 
 The median is used because hostile relays hold under half of the turns. Without a pause it is ignored: a team that lacks uplink has late pushes too, and there requests and the cache do help.
+
+### Left
+- A team that has too little CPU while it joins runs as stripes, and does not reach the cheaper mesh until it has about 1.7 times the mesh's CPU.
+- A collapsed team still draws 20 to 30 streams from its splitter. I built a rule by which a viewer that lacks CPU repairs only from a working cache. Its two runs were void, because the machine starved them before the trigger, so it was not kept.

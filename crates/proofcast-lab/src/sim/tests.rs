@@ -424,11 +424,11 @@ fn every_viewer_gets_the_stream_on_a_narrow_downlink() {
     }
 }
 
-/// MISS-13.
+/// MISS-13. About half of the seeds miss chunks.
 #[test]
 #[should_panic(expected = "a failover misses chunks")]
 fn failover_misses_no_chunk_on_a_narrow_downlink() {
-    for seed in 1..=3 {
+    for seed in 1..=16 {
         let mut overrides = create_narrow_team_overrides(seed);
         overrides.push("population.churn_ratio_per_minute=0".into());
         let plan = load_plan("saturated_splitter", &overrides);
