@@ -113,6 +113,9 @@ Seed 16 still exceeds the bound on viewers' packets, at 2.05 times. Its twelve v
 
 That was not kept, and the two still run side by side. The probable cause, not traced, is that the budget's delay takes a constant queue for a route after 1 s, while the estimator's test lasts for up to 2 s.
 
+The budget does not replace the estimator. With the estimator's output ignored (8fa2d680), served viewers lost packets in all four schedules that ran on a link below the configured uplink, seeds 0 to 3.
+In seeds 1 and 2 they got about half of the stream. With it, all four pass. On a correctly configured uplink no test needs it, and its false alarm in `slow_downlinks_beside_one_distant_viewer_refuse_nobody` goes with it.
+
 ### Fresh seeds
 Of the seeds 3001 to 3300 with these three triggers, 141 of 150 pass, and none breaks a promise. The 2,000 seeds were not run.
 
