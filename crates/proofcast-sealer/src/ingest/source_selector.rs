@@ -64,6 +64,8 @@ struct WaitLimit {
     max_lag: Duration,
     /// How long the report of a packet may take after the other feed should have received it.
     max_report_delay: Duration,
+    /// How long ago the other feed's last report may have arrived.
+    max_report_age: Duration,
 }
 
 pub enum Decision {
@@ -336,9 +338,15 @@ impl SourceSelector {
                 MAX_SKEW,
             ),
         };
+        // Viewers leave a splitter after three empty blocks, so jitter must not wait that long for a reporter that is cut off.
+        let max_report_age = match (next.boundary, needs_cross_check) {
+            (Boundary::Silence, false) if next.is_locked => ARRIVAL_JITTER * 3,
+            _ => Duration::MAX,
+        };
         Some(WaitLimit {
             max_lag,
             max_report_delay,
+            max_report_age,
         })
     }
 
@@ -372,6 +380,7 @@ impl WaitLimit {
         let (expected_at, known_until) = (skew.to_feed_time(gap.start), feed.get_known_until(now));
         expected_at - gap.end <= self.max_lag
             && now - expected_at.max(gap.end) < self.max_report_delay
+            && now - known_until < self.max_report_age
             && known_until < expected_at + feed.get_tolerance(skew)
             && feed.is_live_at(known_until.min(expected_at))
     }

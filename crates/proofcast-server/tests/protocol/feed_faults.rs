@@ -33,6 +33,25 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
 }
 
 #[test]
+fn jitter_of_the_feeds_during_a_cut_between_the_splitters_causes_no_takeover() {
+    for (cut_duration_ms, silence_ms) in [(200, 100), (500, 200), (1_500, 100), (3_000, 200)] {
+        let mut network = Network::start();
+        network.cut_link(0, 1);
+        network.run_for(cut_duration_ms);
+        network.feed_rates = [0; 2];
+        network.run_for(silence_ms);
+        network.feed_rates = [100; 2];
+        network.run_for(3_000);
+        let counters = network.splitters[1].get_status(network.now).group.counters;
+        assert_eq!(
+            counters.takeover_count, 0,
+            "cut_duration_ms={cut_duration_ms}"
+        );
+        (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+    }
+}
+
+#[test]
 fn standby_is_sent_the_media_only_while_its_own_feed_lacks_it() {
     static BYTE_COUNT: AtomicUsize = AtomicUsize::new(0);
     let mut network = Network::start();
