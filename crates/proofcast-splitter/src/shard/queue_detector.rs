@@ -35,6 +35,9 @@ const JITTER_TOLERANCE: Duration = millis(25);
 const COUNTED_PROBE_COUNT: u32 = 6;
 const IN_FLIGHT_PROBE_COUNT: u32 = 2;
 
+/// The two in the middle of those counted. An outage that takes most of them takes these from every member.
+const MIDDLE_PROBE_MASK: u32 = 0b11 << (COUNTED_PROBE_COUNT / 2 - 1);
+
 /// A link that drops most probes counts as a queue of this length, at which no receipt is sent.
 const DROPPING_QUEUE_DELAY: Duration = millis(200);
 
@@ -83,18 +86,21 @@ impl AnswerHistory {
         self.answer_mask |= 1u32.checked_shl(index as u32).unwrap_or(0);
     }
 
-    fn count_answers(self) -> Option<u32> {
+    fn get_counted_answers(self) -> Option<u32> {
         let mask = self.answer_mask >> IN_FLIGHT_PROBE_COUNT & ((1 << COUNTED_PROBE_COUNT) - 1);
-        (self.probe_count >= IN_FLIGHT_PROBE_COUNT + COUNTED_PROBE_COUNT).then(|| mask.count_ones())
+        (self.probe_count >= IN_FLIGHT_PROBE_COUNT + COUNTED_PROBE_COUNT).then_some(mask)
     }
 }
 
 /// Returns a sample if most members lose most probes, all lose some, and some still answer. A queue that is
-/// short, or was full before the first probe, shows in nothing else.
+/// short, or was full before the first probe, shows in nothing else. The answers from before and after
+/// an outage are no such sign, and the members then need the whole budget to catch up.
 pub fn detect_drops(histories: impl Iterator<Item = AnswerHistory>) -> Option<QueueSample> {
-    let mut counts = Vec::from_iter(histories.filter_map(AnswerHistory::count_answers));
+    let masks = Vec::from_iter(histories.filter_map(AnswerHistory::get_counted_answers));
+    let mut counts = Vec::from_iter(masks.iter().map(|mask| mask.count_ones()));
     counts.sort_unstable();
     let is_dropping = counts.len() >= MIN_MEMBER_COUNT
+        && masks.iter().any(|mask| mask & MIDDLE_PROBE_MASK != 0)
         && counts[counts.len() * 2 / 3] * 3 <= COUNTED_PROBE_COUNT
         && (1..COUNTED_PROBE_COUNT).contains(counts.last()?);
     is_dropping.then_some(QueueSample {
@@ -247,6 +253,9 @@ mod tests {
             ([0b0100, 0, 0b1_0000, u32::MAX], false),
             ([0b1011_1100; 4], false),
             ([0; 4], false),
+            // The start and the end of an outage.
+            ([0b1100_0000, 0b1000_0000, 0b1100_0000, 0b1100_0000], false),
+            ([0b0111, 0b1111, 0b0011, 0b0111], false),
         ] {
             let histories = answer_masks.map(|answer_mask| AnswerHistory {
                 answer_mask,
