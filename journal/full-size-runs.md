@@ -6,6 +6,7 @@ One machine holds about six teams, has no real path between regions, and shares 
 1. Do three regions, a core of three and a cache keep 99.9% of error-free seconds through a kickoff and three faults, when the audience is 10,000 and 50,000?
 2. Which part of the servers grows faster than the audience? The forgers cause 3.3 bans a second in each team, and every node stores every ban.
 3. What does a team cost the lab and its splitter on small machines, and so what do 200,000 need?
+4. Do the core, the store and the election carry 90 edges, 3,400 joins and 1,300 bans a second, and do 135 teams move at once? Only a run of 200,000 loads them so.
 
 ## Method
 `scripts/fleet` ([the manual](../docs/lab-network.md#a-fleet)) ran `scenarios/full_size.toml` in every team: 500 members at 3 Mb/s, 20% attackers, 10% churn a minute, joins within 60 s, 180 s in all.
