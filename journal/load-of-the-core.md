@@ -41,3 +41,29 @@ e65ccb43 and d48381ec ran alternately on 32 cores, three times with bans and onc
 ## etcd
 A batch takes three round trips, and every core node writes the same bans. Nested transactions raise a batch from 120 to 960 bans, and a small rest goes with the next batch, because it won against full ones.
 At 150 ms the store took about 700 a second, which does not keep up. Bans are confirmed by two spools meanwhile. The next step is one writer, or proofs outside the log's transaction.
+
+## One round trip for a batch
+One writer would need an election among the core nodes, and proofs outside the log's transaction would confirm a ban before its proof is stored. Neither was built.
+
+A process that has read the log to its end knows which bans it lacks, and the swap of `log_end` fails if that has changed. So it appends without reading any key. It also drops from its queue the bans that another process has logged,
+and writes nothing while another covers its oldest one. The spool is then released by a count that rises, because such a queue is never empty. Each process starts with the member that answers first, where all had used the first in the URL.
+
+The main thread of a lone core node spent most of its time on signatures, so the proofs of an epoch now share the check of its two certificates. Messages on a control link within 5 ms share their packets, and a ban does not return to its sender.
+These changes were not measured singly.
+
+Single runs of 15 s, with 50 groups and etcd 150 ms away. The first row is a `dev` build at a load of 80. The others are d1e93791 in `release`, on a machine that waited for its host's CPUs about as long as it ran.
+
+| | Bans a second | Not yet stored | The sealer's packets a second, out and in | Its main thread |
+|---|---|---|---|---|
+| Before | 1,300 | 9,700 to 12,700 | | |
+| Three core nodes | 1,300 | 1,500 to 1,900 | 49,400 and 11,800 | 61% |
+| One left | 1,300 | 2,600 | 54,600 and 9,900 | 57% |
+| Three core nodes | 2,600 | 18,500 to 24,400 | 56,400 and 15,100 | 65% |
+
+So 1,300 a second are stored 1 to 2 s late, and 2,600 are not: the store took 1,100 to 1,500, and about 1,800 with 4 groups on another machine. With etcd on loopback it kept up with 2,600.
+A request holds at most 1.5 MiB, or about 870 proofs, and only one is in flight. Batches in flight together would need an ordered connection, which the JSON gateway lacks.
+
+Three quarters of the sealer's packets are the stream, because TCP segments are limited to 1,220 bytes on any MTU. A standby that subscribes once would save a quarter of the copies, and was not tried.
+
+With one core node left, up to half of 100 edges were unsubscribed at any time. The guess was that the runtime polls too few links in a turn, but 1,024 tasks in place of 61 changed nothing.
+On that overloaded machine the thread had got 14% of a core, and with 24% all edges stayed.
