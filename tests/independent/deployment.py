@@ -43,6 +43,7 @@ class Options:
     extra_group_count: int
     # Each way, between the core nodes and etcd.
     store_delay_ms: int
+    gop_frame_count: int
 
 
 @dataclass(eq=False)
@@ -327,7 +328,8 @@ class Deployment:
             addresses = [allocate_address() for _ in RENDITIONS]
             for index, address in enumerate(addresses):
                 start_thread(partial(relay_rendition, index, address))
-            self.supervisor.start_process("encoder", create_encoder_command(addresses))
+            command = create_encoder_command(addresses, self.options.gop_frame_count)
+            self.supervisor.start_process("encoder", command)
         else:
             start_thread(partial(run_encoder, self.source, send_datagram, path, self.stop_event))
 

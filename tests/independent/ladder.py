@@ -21,7 +21,7 @@ SLICE_NAL_TYPES = (1, 5)
 RENDITIONS = (("low", 72, "300k"), ("mid", 108, "800k"), ("high", 144, "2000k"))
 
 
-def create_encoder_command(addresses: list[str]) -> list[str]:
+def create_encoder_command(addresses: list[str], gop_frame_count: int) -> list[str]:
     """Return an ffmpeg command that sends each rendition to its element of `addresses`."""
     # Noise makes the slices of all frames differ.
     picture = f"testsrc2=size=256x144:rate={FRAMES_PER_SECOND},noise=alls=60:allf=t,realtime"
@@ -35,7 +35,8 @@ def create_encoder_command(addresses: list[str]) -> list[str]:
         url = f"udp://{addresses[index]}?pkt_size=1316"
         outputs.append(f"[select=\\'v:{index},a\\':f=mpegts:flush_packets=1]{url}")
     command += ["-map", "1:a", "-c:a", "aac", "-b:a", "64k", "-c:v", "libx264", "-threads", "1"]
-    command += ["-preset", "ultrafast", "-pix_fmt", "yuv420p", "-g", str(FRAMES_PER_SECOND)]
+    command += ["-preset", "veryfast", "-pix_fmt", "yuv420p", "-g", str(gop_frame_count)]
+    command += ["-x264-params", "scenecut=0:b-adapt=0"]
     return [*command, "-f", "tee", "|".join(outputs)]
 
 
@@ -51,11 +52,12 @@ def get_payload(packet: bytes) -> bytes:
     return packet[5 + packet[4] :] if packet[3] & 0x20 else packet[4:]
 
 
-def parse_pts(packet: bytes) -> int | None:
-    """Return the PTS if `packet` starts a PES packet of video or audio."""
+def parse_dts(packet: bytes) -> int | None:
+    """Return the DTS, or else the PTS, if `packet` starts a PES packet of video or audio."""
     if not packet[1] & 0x40 or get_pid(packet) not in (VIDEO_PID, AUDIO_PID):
         return None
-    field = int.from_bytes(get_payload(packet)[9:14])
+    payload = get_payload(packet)
+    field = int.from_bytes(payload[14:19] if payload[7] & 0x40 else payload[9:14])
     return (field >> 33 & 7) << 30 | (field >> 17 & 0x7FFF) << 15 | field >> 1 & 0x7FFF
 
 
@@ -66,7 +68,7 @@ class Ladder:
         # The rendition and the index in it, or None for a packet that was sent more than once.
         self.positions: dict[bytes, tuple[int, int] | None] = {}
         self.slice_frame_indices: dict[bytes, int] = {}
-        self._first_pts: int | None = None
+        self._first_dts: int | None = None
         self._packet_counts = [0] * len(RENDITIONS)
         self._frames = [(0, bytearray()) for _ in RENDITIONS]
 
@@ -78,24 +80,24 @@ class Ladder:
             self._packet_counts[rendition_index] += 1
             if get_pid(packet) != VIDEO_PID:
                 continue
-            if (pts := parse_pts(packet)) is not None:
+            if (dts := parse_dts(packet)) is not None:
                 frame_index, frame = self._frames[rendition_index]
                 for unit in bytes(frame).split(b"\0\0\1"):
                     self.slice_frame_indices[unit.rstrip(b"\0")] = frame_index
-                self._frames[rendition_index] = (self.get_frame_index(pts), bytearray())
-                yield self.get_frame_index(pts)
+                self._frames[rendition_index] = (self.get_frame_index(dts), bytearray())
+                yield self.get_frame_index(dts)
             self._frames[rendition_index][1].extend(get_payload(packet))
 
-    def get_frame_index(self, pts: int) -> int:
-        if self._first_pts is None:
-            self._first_pts = pts
-        return (pts - self._first_pts) // TICKS_PER_FRAME
+    def get_frame_index(self, dts: int) -> int:
+        if self._first_dts is None:
+            self._first_dts = dts
+        return (dts - self._first_dts) // TICKS_PER_FRAME
 
     def record_playback(
         self, read: Callable[[int], bytes], path: Path, report_event: Callable[[str], None]
     ) -> None:
         """Record in `path` the frames that `read` returns. Report switches and repeated media."""
-        pending, audio_pts, previous = b"", -1, (-1, -1)
+        pending, audio_dts, previous = b"", -1, (-1, -1)
         with path.open("wb", buffering=0) as file, contextlib.suppress(ConnectionResetError):
             while data := read(1 << 18):
                 now, pending = time.monotonic(), pending + data
@@ -104,19 +106,19 @@ class Ladder:
                     if packet not in self.positions:
                         file.write(SPAN_FORMAT.pack(now, UNKNOWN_INDEX, 1))
                         continue
-                    pts, position = parse_pts(packet), self.positions[packet]
+                    dts, position = parse_dts(packet), self.positions[packet]
                     if get_pid(packet) == VIDEO_PID:
-                        if pts is not None:
-                            file.write(SPAN_FORMAT.pack(now, self.get_frame_index(pts), 1))
+                        if dts is not None:
+                            file.write(SPAN_FORMAT.pack(now, self.get_frame_index(dts), 1))
                         if position and previous[0] not in (-1, position[0]):
                             report_event("rendition_switch")
                         elif position and position <= previous:
-                            report_event("repeated_media")
+                            report_event("repeated_video")
                         previous = position or previous
-                    elif pts is not None:
-                        if pts <= audio_pts:
-                            report_event("repeated_media")
-                        audio_pts = pts
+                    elif dts is not None:
+                        if dts <= audio_dts:
+                            report_event("repeated_audio")
+                        audio_dts = dts
                 pending = pending[size:]
 
     def record_hls(self, url: str, path: Path, is_running: Callable[[], bool]) -> None:

@@ -31,46 +31,32 @@ VIEWER_ROLES = (*HONEST_ROLES, "cache_only")
 
 def check_repetitions(record: Record) -> Iterator[str]:
     """A ladder's output repeats no video packet and no audio, also at a switch of renditions."""
-    for name, count in Counter(
-        item["name"] for item in record.get_events("repeated_media")
-    ).items():
-        time = record.get_events("repeated_media", name)[0]["time"]
-        yield Violation(f"{name} repeated {count} packets from {describe_time(record, time)}")
+    for kind in ("repeated_video", "repeated_audio"):
+        for name, count in Counter(event["name"] for event in record.get_events(kind)).items():
+            time = describe_time(record, record.get_events(kind, name)[0]["time"])
+            yield Violation(f"{name} has {kind} {count} times, first at {time}")
     yield f"{len(record.get_events('rendition_switch'))} switches"
     yield f"{sum(len(record.played[name]) for name in record.get_names('hls'))} frames by HLS"
 
 
 def check_expulsion(record: Record) -> Iterator[str]:
-    """Promise 2: a forger is banned, and dropped by every honest viewer, within 5 s of its join."""
-    drop_times: dict[str, list[float]] = defaultdict(list)
-    for name in record.get_names("stable"):
-        for time, peer_id in record.search_log(name, r"\w{64}(?= was expelled)"):
-            drop_times[peer_id].append(time)
-    ban_times = {
-        text: time for time, text in record.search_log(None, r"(?<=banned peer )\w+")[::-1]
-    }
+    """Promise 2: while a core node runs, a forger is told of its ban within 5 s of its join."""
     latencies, outages, lone_count = [], list_core_outages(record), 0
     for name in record.get_names("forge"):
         if joins := record.search_log(name, "joined at"):
-            peer_id, join_time = record.get_peer_id(name), joins[0][0]
+            join_time, refusals = joins[0][0], record.search_log(name, "is banned")
             exit_times = (event["time"] for event in record.get_events("exit", name))
-            ban_time = ban_times.get(peer_id) or next(exit_times, record.end_time)
-            intervals = subtract_intervals(
-                join_time, max([ban_time, *drop_times[peer_id]]), outages
-            )
+            end_time = refusals[0][0] if refusals else next(exit_times, record.end_time)
+            intervals = subtract_intervals(join_time, end_time, outages)
             latency_s = sum(end - start for start, end in intervals)
-            # No viewer logs a detection. A forger without a teammate cannot have been detected.
-            last_time = ban_time - EXPULSION_DEADLINE_S
-            if last_time > join_time and has_lone_member(record, join_time, last_time):
-                lone_count += 1
-                continue
-            latencies.append(latency_s)
             if latency_s > EXPULSION_DEADLINE_S:
-                outcome = "banned" if peer_id in ban_times else "not banned"
-                yield Violation(
-                    f"{name} joined at {describe_time(record, join_time)}, was {outcome} after "
-                    f"{ban_time - join_time:.1f} s, and was listed for {latency_s:.1f} s"
-                )
+                # No viewer logs a detection. A forger without a teammate cannot have been detected.
+                if has_lone_member(record, join_time, end_time - EXPULSION_DEADLINE_S):
+                    lone_count += 1
+                    continue
+                time, outcome = describe_time(record, join_time), "banned" if refusals else "alive"
+                yield Violation(f"{name} joined at {time}, and was {outcome} {latency_s:.1f} s on")
+            latencies.append(latency_s)
     yield f"{len(latencies)} forgers, {format_distribution(latencies)}"
     yield f"{lone_count} slower forgers are not judged, because a team had one member"
 

@@ -62,10 +62,8 @@ class SiteRun:
 
     def run_faults(self, faults: list[str], duration_s: float, has_overlap: bool) -> None:
         self.start_audience()
-        for node in self.site.core_nodes:
-            start_thread(partial(self.record_blocks, node))
-        start_thread(self.record_ban_lists)
-        start_thread(self.record_statuses)
+        threads = [start_thread(partial(self.record_blocks, node)) for node in self.site.core_nodes]
+        threads += map(start_thread, (self.record_ban_lists, self.record_statuses))
         with ThreadPoolExecutor() as executor:
             futures = [executor.submit(loop) for loop in (self.run_forgers, self.run_newcomers)]
             try:
@@ -82,6 +80,9 @@ class SiteRun:
         time.sleep(6)
         self.export_bans()
         self.supervisor.record_event("end")
+        self.site.stop_event.set()
+        for thread in threads:
+            thread.join()
 
     def create_identity(self) -> str:
         with self.identity_lock:
@@ -100,10 +101,13 @@ class SiteRun:
                 viewer = self.start_viewer(hosts[index % len(hosts)], role, *mode)
                 if role == "churn":
                     self.pausable_viewers.append(viewer)
+                elif site.options.has_ladder and index > self.viewer_count * 2 // 3:
+                    start_thread(partial(self.switch_renditions, viewer))
             viewers = [viewer, self.start_viewer(hosts[0], "stable", "--no-peers")]
             for viewer in viewers if site.options.has_ladder else ():
                 site.start_hls_recorder(viewer)
-                start_thread(partial(self.switch_renditions, viewer))
+            if site.options.has_ladder:
+                start_thread(partial(self.switch_renditions, viewers[1]))
             for behavior in ("accuse", "withhold"):
                 site.start_attacker(hosts[1], behavior, self.create_identity())
         if not site.options.has_tickets:
@@ -111,7 +115,7 @@ class SiteRun:
 
     def switch_renditions(self, viewer: Process) -> None:
         generator = random.Random(f"{self.site.options.seed}/{viewer.name}")
-        while not self.stop_event.wait(generator.uniform(4, 12)):
+        while not self.stop_event.wait(generator.uniform(2, 8)):
             name = generator.choice(RENDITIONS)[0]
             send_request(viewer.http_address, "PUT", "/api/max-rendition", name)
 
@@ -282,10 +286,12 @@ class SiteRun:
         while not self.site.stop_event.wait(0.5):
             epoch = int(str(node.get_status().get("epoch") or 0))
             # An origin keeps about 70 blocks, so a stride of 64 finds the current ones.
-            first_sequence = sequences.get(epoch, 0)
+            first_sequence, body = sequences.get(epoch, 0), None
             for sequence in range(first_sequence, first_sequence + 2048 * bool(epoch), 64):
-                while body := send_request(
-                    address, "GET", f"/{self.site.root_key[:32]}/{epoch}/{sequence}.block.bin"
+                while not self.site.stop_event.is_set() and (
+                    body := send_request(
+                        address, "GET", f"/{self.site.root_key[:32]}/{epoch}/{sequence}.block.bin"
+                    )
                 ):
                     certificate = body[10 : 10 + int.from_bytes(body[8:10])]
                     digests = [
@@ -299,10 +305,15 @@ class SiteRun:
 
     def export_bans(self) -> None:
         site = self.site
-        for ban in json.loads(site.run_command("bans", "list", site.config_option, "--json")):
-            self.supervisor.record_event("stored_ban", peer_id=ban["peer_id"], ban=ban)
-            output_option = f"--output={site.directory}/proofs/{ban['peer_id']}"
-            site.run_command("bans", "proof", ban["peer_id"], site.config_option, output_option)
+
+        def export_ban(peer_id: str) -> None:
+            self.supervisor.record_event("stored_ban", peer_id=peer_id)
+            output_option = f"--output={site.directory}/proofs/{peer_id}"
+            site.run_command("bans", "proof", peer_id, site.config_option, output_option)
+
+        bans = json.loads(site.run_command("bans", "list", site.config_option, "--json"))
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(export_ban, (ban["peer_id"] for ban in bans)))
 
 
 def send_request(address: str, method: str, path: str, body: str | None = None) -> bytes | None:
@@ -329,6 +340,7 @@ def main() -> int:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT")
     parser.add_argument("--overlap", action="store_true", help="inject two faults at a time")
     parser.add_argument("--ladder", action="store_true", help="encode three renditions with ffmpeg")
+    parser.add_argument("--gop-frames", type=int, default=50, help="of the ladder, at 25 a second")
     parser.add_argument("--tickets", action="store_true")
     parser.add_argument("--core-groups", action="store_true", help="one group for each core node")
     arguments = parser.parse_args()
@@ -343,6 +355,7 @@ def main() -> int:
         arguments.team_capacity,
         arguments.extra_groups,
         arguments.store_delay_ms,
+        arguments.gop_frames,
     )
     with contextlib.ExitStack() as stack:
         site = Deployment(directory, options, stack)

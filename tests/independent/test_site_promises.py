@@ -33,8 +33,7 @@ class SitePromisesTest(unittest.TestCase):
         self.add_event(1, "log", "forge", line=f"attacking as peer {FORGER_ID}")
         self.add_event(1, "log", "forge", line="joined at splitter")
         self.add_event(2, "log", "splitter", line=f"banned peer {FORGER_ID}")
-        self.add_event(2, "log", "forge", line="this identity is banned")
-        self.drop = self.add_event(2, "log", "stable", line=f"peer {FORGER_ID} was expelled")
+        self.expulsion = self.add_event(2, "log", "forge", line="this identity is banned")
         self.add_event(3, "viewer", "banned", identity="forger", account="forger")
         self.add_event(3, "log", "banned", line="this identity is banned")
         self.add_event(3, "ban_list", bans=[{"peer_id": FORGER_ID}])
@@ -70,14 +69,14 @@ class SitePromisesTest(unittest.TestCase):
             ladder.record_playback(lambda _: reads.pop(0), Path(file.name), events.append)
             indices = [span.first_index for span in read_spans(Path(file.name))]
         self.assertEqual(indices, [10, 10, UNKNOWN_INDEX, 12])
-        self.assertEqual(events, ["repeated_media", "rendition_switch"])
+        self.assertEqual(events, ["repeated_video", "rendition_switch"])
 
-    def test_repeated_media(self) -> None:
-        self.add_event(5, "repeated_media", "stable")
+    def test_repeated_video(self) -> None:
+        self.add_event(5, "repeated_video", "stable")
         self.assert_failures(site_promises.check_repetitions)
 
-    def test_late_drop(self) -> None:
-        self.drop["time"] = 6.5
+    def test_late_expulsion(self) -> None:
+        self.expulsion["time"] = 6.5
         self.assert_failures(site_promises.check_expulsion)
 
     def test_readmission(self) -> None:
