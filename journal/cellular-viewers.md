@@ -59,7 +59,7 @@ The hold now lasts from the switch.
 | Requesting from the splitter until the switch, although there are neighbors | Wi-Fi: 36, against 20 |
 
 ## At full size
-`final.toml`, seed 9001, in `sim`. The second run has the steps up to the limit on a fetch's time. The file still fails.
+`final.toml`, seed 9001, in `sim`. The second run has the steps up to the limit on a fetch's time. The final build has not run at full size. The file still fails.
 
 | | Before | After | Required |
 |---|---|---|---|

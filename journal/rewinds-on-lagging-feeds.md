@@ -29,6 +29,8 @@ outage for a stream without timestamps. The last played packet and its continuit
 
 ## Left
 - In a byte-exact loop, a lag of over half the period looks like a lead. No sound rule exists: a lag of L and a lead of the period less L give the same bytes at the same times, and the output equals that of a forward gap. A viewer that has not played across the seam cannot order the packets before it. The expected failure is `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing`.
+- In `lab faults --kind partition --replay 4500130`, two viewers of a cut-off sealer play 212 chunks again. The stream has no timestamps, and the feed after the heal lags by 5.9 s. Their positions are unrelated to its,
+  no landmark matches, and the search ends after 2 s. The expected failure is `sealer_that_started_apart_is_not_repeated_by_a_lagging_feed_without_timestamps`.
 - A stream without timestamps can still rewind a new viewer into a gap of [its history](bugs/separate-encoder-freezes-new-viewer.md), if the new feed lags.
 
 The schedules first exempted a viewer's first block from the count of gaps. A discontinuity in it now counts, and the exemption is gone.
