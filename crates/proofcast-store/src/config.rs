@@ -46,20 +46,24 @@ pub fn open_store(
     })
 }
 
-/// As [`open_store`], but an absent SQLite file is an error instead of an empty store.
+/// As [`open_store`], but for a command: an absent SQLite file is an error instead of an empty store,
+/// and a read of the groups waits for a splitter's commit.
 pub fn open_existing_store(
     config: &StoreConfig,
     scope: impl Into<Scope>,
 ) -> Result<Box<dyn Store>, StoreError> {
-    if let Location::Sqlite(path) = config.parse_url()?
-        && matches!(path.try_exists(), Ok(false))
-    {
+    let Location::Sqlite(path) = config.parse_url()? else {
+        return open_store(config, scope);
+    };
+    if matches!(path.try_exists(), Ok(false)) {
         return Err(StoreError::InvalidConfig(format!(
             "{} does not exist; run this command on the splitters' machine, after their first start",
             path.display()
         )));
     }
-    open_store(config, scope)
+    config.validate()?;
+    let store = SqliteStore::open(path, scope.into())?;
+    Ok(Box::new(store.with_long_directory_timeout()))
 }
 
 impl StoreConfig {

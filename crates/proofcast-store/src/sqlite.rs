@@ -138,6 +138,12 @@ impl SqliteStore {
         Ok(store)
     }
 
+    /// For a process that stores no bans. On a busy disk, one commit can outlast [`DIRECTORY_BUSY_TIMEOUT`].
+    pub fn with_long_directory_timeout(mut self) -> Self {
+        self.directory.busy_timeout = MAIN_BUSY_TIMEOUT;
+        self
+    }
+
     /// Returns the peers that have a proof, and a log entry that was written without it.
     pub fn list_late_proof_peers(&self) -> Result<HashSet<Id>, StoreError> {
         self.main.run_read(|connection| {

@@ -69,6 +69,23 @@ fn locked_directory_blocks_no_ban() {
 }
 
 #[test]
+fn command_waits_for_a_slow_commit_of_the_directory() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    open_sqlite(directory.path(), STREAM_ID).unwrap();
+    let config = StoreConfig::new(format!("sqlite://{}", path.display()));
+    let mut store = open_existing_store(&config, STREAM_ID).unwrap();
+    store.list_groups().unwrap();
+    let slow_writer = Connection::open(path.with_added_extension("groups")).unwrap();
+    slow_writer.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        drop(slow_writer);
+    });
+    assert!(store.list_groups().unwrap().is_empty());
+}
+
+#[test]
 fn locked_file_opens_and_is_usable_after_its_release() {
     let directory = tempdir().unwrap();
     let path = directory.path().join(FILE_NAME);
