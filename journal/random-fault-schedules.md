@@ -121,5 +121,5 @@ Each was replayed and read, and none was traced further.
 | Takeover 4200013, 4200528 | 8 and 13 missed pairs at one viewer | A third host fault |
 | Partition 4200074, 4500099, 4500114 | Stalls of over 4 s long after a site without a feed has been healed; in the first, two viewers play nothing for 11 s | The search for the end of a gap, on a stream without timestamps |
 | Partition 4400040, 4500016 | A needless takeover, once with a stall of 1.5 s | A lossy feed during a one-way cut |
-| Partition 4500130 | **212 chunks played out of order or twice** | A stream without timestamps, and a sealer whose feed lags by 5.9 s. Seed 4400003 had [another cause](rewinds-on-lagging-feeds.md), which is fixed. |
+| Partition 4500130 | **212 chunks played out of order or twice** | A stream without timestamps, and a sealer whose feed lags by 5.9 s. It is [fixed](rewinds-on-lagging-feeds.md), as is seed 4400003, which had another cause. |
 | Feed-partition 4200003, 4200031, 4200103, 4200151 | Viewers without UDP stall for 1.0 to 1.3 s at a heal, against a limit of 1 s | In three, the minority's sealer stops 1.2 s before the majority's blocks reach it. |

@@ -29,8 +29,6 @@ outage for a stream without timestamps. The last played packet and its continuit
 
 ## Left
 - In a byte-exact loop, a lag of over half the period looks like a lead. No sound rule exists: a lag of L and a lead of the period less L give the same bytes at the same times, and the output equals that of a forward gap. A viewer that has not played across the seam cannot order the packets before it. The expected failure is `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing`.
-- In `lab faults --kind partition --replay 4500130`, two viewers of a cut-off sealer play 212 chunks again. The stream has no timestamps, and the feed after the heal lags by 5.9 s. Their positions are unrelated to its,
-  no landmark matches, and the search ends after 2 s. The expected failure is `sealer_that_started_apart_is_not_repeated_by_a_lagging_feed_without_timestamps`.
 - A stream without timestamps can still rewind a new viewer into a gap of [its history](bugs/separate-encoder-freezes-new-viewer.md), if the new feed lags.
 
 The schedules first exempted a viewer's first block from the count of gaps. A discontinuity in it now counts, and the exemption is gone.
@@ -39,6 +37,17 @@ The schedules first exempted a viewer's first block from the count of gaps. A di
 In `lab faults --kind partition --replay 4400003`, viewers played 144 invalid chunks. The stream has no timestamps, and the feed of a cut-off sealer lost 112 packets, a multiple of 16.
 Its blocks were under 600 ms apart, so neither a counter nor a silence marked the gap. After the heal, the other epoch contradicted the newest landmark, but with no known gap nothing was searched.
 Now a matching landmark that is followed by a contradicted one marks a gap between them (`gap_without_a_sign_is_not_filled_after_the_heal`).
+
+## An outage that outlived its landmarks
+In `lab faults --kind partition --replay 4500130`, two viewers played 212 chunks out of order. Their cut-off sealer had no feed for 32 s, and at the heal it sealed 32 kB from the live edge.
+They then moved to a sealer whose feed lagged by 5.9 s, and so was inside that outage. The stream has no timestamps. The outage counted as played time, so every landmark before it expired, and the longest known gap was 0 s.
+With no match and no signed history, the new epoch could be another encoder, and the search ended after 2 s.
+
+A viewer now keeps the times of its recent outages apart from the landmarks. It searches for as long as an outage lasted, and until at most 9 s after its end, which exceeds the largest skew. A matching landmark still ends the search at once.
+The cost is that another encoder without timestamps, or a feed that has passed all played packets, waits up to 9 s instead of 2 s just after a long outage.
+Keeping the last landmark before the outage was not tried: without a match, the search would still end after 2 s. A history with every epoch would change the messages.
+The test is `sealer_that_started_apart_is_not_repeated_by_a_lagging_feed_without_timestamps`.
+On 600 seeds each of `partition` and `feed-partition` from 4700001, no invalid chunk was played. 4 and 5 seeds miss a limit on stalls or readmissions, with the same figures as without the change.
 
 ## A regression of this fix
 

@@ -164,7 +164,6 @@ fn gap_without_a_sign_is_not_filled_after_the_heal() {
 
 /// See journal/rewinds-on-lagging-feeds.md.
 #[test]
-#[should_panic(expected = "invalid chunks")]
 fn sealer_that_started_apart_is_not_repeated_by_a_lagging_feed_without_timestamps() {
     let scenario = crate::campaign::create_partition_scenario(4_500_130);
     let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});

@@ -33,6 +33,8 @@ pub(super) struct Landmarks {
     /// Newest first.
     history: VecDeque<PlayedPacket>,
     timestamp_played_at: Option<Time>,
+    /// The seal times around each recent gap. A long one outlives the landmarks before it.
+    outages: Vec<Range<Time>>,
     /// The position after the last played packet.
     end_position: u64,
     /// When the block of the last played packet was sealed.
@@ -232,6 +234,12 @@ impl Landmarks {
                 self.record_gap();
             }
         }
+        if self.find_newest_timed().is_none()
+            && (self.history.front()).is_some_and(|newest| newest.precedes_gap || has_gap)
+        {
+            (self.outages).retain(|outage| sealed_at - outage.end < MAX_REPEAT_DURATION);
+            self.outages.push(self.end_sealed_at..sealed_at);
+        }
         // The positions of the landmarks stay in ascending order when an epoch has stale ones.
         if position < self.end_position {
             self.shift_positions(position.wrapping_sub(self.end_position) as i64);
@@ -263,6 +271,16 @@ impl Landmarks {
         self.end_position = position + packets.len() as u64;
         self.end_sealed_at = sealed_at;
         self.last_packet = packets.last_chunk().copied();
+    }
+
+    /// Returns until when a lagging copy that is inside a played outage at `time` may stay inside it.
+    pub fn find_outage_deadline(&self, time: Time) -> Option<Time> {
+        (self.outages.iter())
+            .map(|outage| {
+                (time + (outage.end - outage.start)).min(outage.end + MAX_REPEAT_DURATION)
+            })
+            .max()
+            .filter(|deadline| *deadline > time)
     }
 
     /// Returns the longest time between two landmarks that have a gap between them.

@@ -37,7 +37,8 @@ const MAX_GRACE_DELAY: Duration = millis(1_500);
 const BURST_LEAD_TIME: Duration = millis(100);
 
 /// A feed that leads shortens a gap by up to its lead, so a gap is searched this much longer than it
-/// lasted. Blocks without any played packet may come from another encoder, and are skipped only this long.
+/// lasted. Blocks without any played packet may come from another encoder, and are skipped only this long,
+/// unless a longer outage has just ended.
 const MIN_GAP_SEARCH: Duration = millis(2_000);
 
 /// A successor sends its predecessor's last blocks again within this time. Later blocks below the
@@ -579,17 +580,18 @@ impl Playout {
     /// A successor may have packets that its predecessor's source lacked. No landmark identifies them,
     /// so its blocks are skipped until a later landmark matches, or that gap must have passed.
     fn search_gap_end(&mut self, block: &Block, landmark: Option<Fingerprint>) -> PositionCheck {
-        let Some(gap_duration) = self.landmarks.find_longest_gap() else {
+        let is_copy = landmark.is_some() || self.epoch_entry.is_lagging;
+        let gap_deadline = (self.landmarks.find_longest_gap())
+            .map(|duration| block.sealed_at() + MIN_GAP_SEARCH + duration * u32::from(is_copy));
+        let outage_deadline = self.landmarks.find_outage_deadline(block.sealed_at());
+        let Some(deadline) = gap_deadline.max(outage_deadline) else {
             return PositionCheck::Playable;
         };
-        let is_copy = landmark.is_some() || self.epoch_entry.is_lagging;
-        let duration = MIN_GAP_SEARCH + gap_duration * u32::from(is_copy);
         self.gap_search
             .take_if(|search| landmark.is_some() && search.landmark != landmark);
-        let search = self.gap_search.get_or_insert(GapSearch {
-            landmark,
-            deadline: block.sealed_at() + duration,
-        });
+        let search = self
+            .gap_search
+            .get_or_insert(GapSearch { landmark, deadline });
         if block.get_produced_at() < search.deadline {
             PositionCheck::InsideGap
         } else {
