@@ -46,7 +46,26 @@ While manifests arrive, a viewer waits 3 s for a pong before it searches its own
 The second wait now counts from the first unanswered ping, if every splitter of the group ignores the viewer.
 
 With 20 joins in the 1.2 s before the loss, the slowest expulsions of three seeds went from 3.1, 5.3 and 2.8 s to 3.1, 3.5 and 1.6 s. The third seed gained an errored second or two.
-Such a member still learns of no expulsion for 3 s plus a join, which leaves little of promise 2. A token in the welcome would narrow the window, and was not built.
+That left 3 s plus a join, and the run of 54,000 had expulsions of 6.7, 5.4 and 4.8 s, each late at one member. The last of these had joined 0.6 s before the loss.
+
+A small scenario reproduced it: three regions, 24 viewers, 12 joins in the second before the loss, and forgers that start 300 ms before it. A trace showed two kinds of member.
+
+| Member | Change that was tried | Of 48 seeds: over 4 s; over 5 s; slowest |
+|---|---|---|
+| | None | 14; 7; 5.8 s |
+| It has no token, because a splitter sends them in its periodic visits. | Once every splitter of its group has ignored it for 600 ms, it searches all groups like the newcomer that it is. | 4; 0; 4.5 s |
+| Its token precedes the proof of its address, so the host gives it its slot and has no path to it. | With only its first token, it also presents that in a join after those 600 ms, like a viewer without UDP. | 1; 0; 4.9 s |
+
+The 600 ms are the existing wait of a viewer without UDP. The remaining seed's member holds a later token and still fails to move, for a reason that was not found.
+**Neither change is in the product.** Together they left 200 site-loss and 200 takeover schedules passing, but failed `viewers_that_leave_an_unreachable_group_count_in_one_audience`: 4 viewers counted as 8.
+They probably join the other group before their own, which still runs, counts them as silent. Which change causes that was not traced. The expected failure is `newest_member_drops_a_forger_within_5_s_at_the_loss_of_its_site`.
+I first took a token that arrived on the connection as the sign of a missing address. That gave the same figures, but misses a first token that is retransmitted by UDP.
+
+| Rejected | Reason |
+|---|---|
+| A token in the welcome | It would precede the address proof too, and only narrows the window. |
+| Dropping the roster after 3 s without a splitter | It bounds every case, but a viewer that is only cut off from its splitter would lose the teammates that supply it, and would need its roster back without a new control stream. |
+| The short wait for members that have just moved, which also lack a token | A slow host would then get a join from every member of its teams. |
 
 ## Newcomers follow their team
 With 54,000 viewers, a lost region's newcomers were hashed over all hosts. The lab keeps a team in one process, so their traffic crossed between machines, at 40,000 to 105,000 packets a second each.

@@ -13,6 +13,8 @@ mod host_capacity;
 mod load_meter;
 mod network;
 #[cfg(test)]
+mod open_schedule_tests;
+#[cfg(test)]
 mod overload_tests;
 mod peer;
 mod protocol;

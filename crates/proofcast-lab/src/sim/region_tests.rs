@@ -179,6 +179,20 @@ fn congested_link_between_core_groups_rarely_changes_the_epoch() {
     }
 }
 
+/// A member that joins just before the loss has no usable move token. It waits 3 s for a takeover, and keeps its
+/// roster until it has joined elsewhere. See journal/cost-of-a-move.md.
+#[test]
+#[should_panic(expected = "a member that cannot move keeps a forger")]
+fn newest_member_drops_a_forger_within_5_s_at_the_loss_of_its_site() {
+    let scenario = toml::from_str(include_str!("joins_at_site_loss.toml")).unwrap();
+    let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
+    let latency_ms = report.metrics[&Metric::ExpulsionLatencyMaxMs];
+    assert!(
+        latency_ms <= 5_000.0,
+        "a member that cannot move keeps a forger for {latency_ms} ms"
+    );
+}
+
 fn create_plan(overrides: &[&str]) -> Plan {
     let defaults = [
         "stream.bitrate_steps.0.bitrate_kbps=300",
