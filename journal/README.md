@@ -216,6 +216,7 @@ Each entry has a problem, the options with their numbers, and what failed. Entri
 - [independent-check](independent-check.md): The first check of the promises from outside
 - [independent-check-protocol-4](independent-check-protocol-4.md): That check for protocol 4
 - [independent-check-of-edges](independent-check-of-edges.md): That check for the election, edges and team moves
+- [outside-check-of-0.3](outside-check-of-0.3.md): That check for 0.3.0, on a site with regions, and a review of changed tests
 - [unconfirmed-leads](unconfirmed-leads.md): Suspected bugs that had no script
 - [eased-tests](eased-tests.md): Tests that were changed or eased
 - [tests-replaced-by-the-redesign](tests-replaced-by-the-redesign.md): Tests that the redesign replaced

@@ -87,7 +87,8 @@ def check_ban_log(record: Record) -> Iterator[str]:
     confirmed = {*map(record.get_peer_id, told), *(key for _, bans in lists for key, _ in bans)}
     for peer_id in confirmed - set(stored) if record.get_events("end") else ():
         yield Violation(f"the confirmed ban of {peer_id} is not in the store")
-    for peer_id, count in Counter(stored).items():
+    # A ban from an outage can be listed both with and without its account.
+    for (peer_id, _), count in Counter(lists[-1][1] if lists else ()).items():
         if count > 1:
             yield Violation(f"the store has {count} bans of {peer_id}")
     restores = [
@@ -103,7 +104,7 @@ def check_ban_log(record: Record) -> Iterator[str]:
 
 def check_ban_counts(record: Record) -> Iterator[str]:
     """At the end, every splitter has as many bans as the store, and none is pending."""
-    expected = (len(record.get_events("stored_ban")), 0)
+    expected = (len({event["peer_id"] for event in record.get_events("stored_ban")}), 0)
     for name in record.get_names("splitter") if record.get_events("end") else ():
         statuses = [
             event["status"] for event in record.get_events("usage", name) if event["status"]

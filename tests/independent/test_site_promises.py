@@ -88,6 +88,10 @@ class SitePromisesTest(unittest.TestCase):
         self.group["ban_count"] = 0
         self.assert_failures(site_promises.check_ban_log)
 
+    def test_duplicate_ban(self) -> None:
+        self.add_event(50, "ban_list", bans=[{"peer_id": FORGER_ID}] * 2)
+        self.assert_failures(site_promises.check_ban_log)
+
     def test_only_a_restore_may_shorten_the_log(self) -> None:
         self.add_event(50, "ban_list", bans=[])
         self.assert_failures(site_promises.check_ban_log)
