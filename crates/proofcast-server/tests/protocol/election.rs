@@ -1,6 +1,8 @@
 //! Which core node seals.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use proofcast_cluster::Channel;
@@ -80,6 +82,50 @@ fn core_node_with_late_links_costs_one_failover() {
         assert!(epochs.len() <= 3, "{context}, {epochs:?}");
         assert_eq!(list_sealers(&network), [1], "{context}");
     }
+}
+
+/// Each link of a core node stalls for up to 500 ms at a time while that node seals. After the first takeover
+/// both nodes seal and both are impaired, and their merge is deferred until a trial passes. Meanwhile a node
+/// that lacks the higher epoch's blocks for `BLOCK_TIMEOUT` counts as stuck on it, so the other sealer renews
+/// its epoch for `Challenge::UnusableEpoch`, and the roles reverse. `is_outage_confirmed` overrides the
+/// impairment whenever most nodes with a current message lack blocks. `FlapDamper` does not limit renewals.
+#[test]
+#[should_panic(expected = "epoch changes in 30 s")]
+fn epoch_changes_at_most_twice_when_the_links_of_every_sealer_are_late() {
+    let groups = [
+        ("a", 1, true),
+        ("b", 1, true),
+        ("east", 1, false),
+        ("west", 1, false),
+    ];
+    let mut network = start_site(&groups, &[2, 2, 3, 3]);
+    let late_indices = Rc::new(RefCell::new(Vec::new()));
+    let mut random = StdRng::seed_from_u64(1);
+    let mut burst_times = [[Time::ZERO; 4]; 4];
+    network.get_envelope_delay = Box::new({
+        let late_indices = Rc::clone(&late_indices);
+        move |now, sender, receiver| {
+            let is_late = |index| late_indices.borrow().contains(&index);
+            let burst_at = &mut burst_times[sender][receiver];
+            if *burst_at < now && (is_late(sender) || is_late(receiver)) {
+                *burst_at = now + millis(random.random_range(50..500));
+            }
+            (*burst_at - now) + millis(50)
+        }
+    });
+    network.run_for(2_000);
+    assert_eq!(list_sealers(&network), [0]);
+    let mut epochs = BTreeSet::new();
+    for _ in 0..600 {
+        let sealer_indices = list_sealers(&network);
+        let get_sealer_epoch =
+            |index: &usize| network.splitters[*index].get_status(network.now).epoch;
+        epochs.extend(sealer_indices.iter().map(get_sealer_epoch));
+        late_indices.replace(sealer_indices);
+        network.run_for(50);
+    }
+    let change_count = epochs.len() - 1;
+    assert!(change_count <= 2, "{change_count} epoch changes in 30 s");
 }
 
 #[test]
