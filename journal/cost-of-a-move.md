@@ -50,15 +50,14 @@ That left 3 s plus a join, and the run of 54,000 had expulsions of 6.7, 5.4 and 
 
 A small scenario reproduced it: three regions, 24 viewers, 12 joins in the second before the loss, and forgers that start 300 ms before it. A trace showed two kinds of member.
 
-| Member | Change that was tried | Of 48 seeds: over 4 s; over 5 s; slowest |
+| Member | Change | Of 48 seeds: over 4 s; over 5 s; slowest |
 |---|---|---|
 | | None | 14; 7; 5.8 s |
 | It has no token, because a splitter sends them in its periodic visits. | Once every splitter of its group has ignored it for 600 ms, it searches all groups like the newcomer that it is. | 4; 0; 4.5 s |
 | Its token precedes the proof of its address, so the host gives it its slot and has no path to it. | With only its first token, it also presents that in a join after those 600 ms, like a viewer without UDP. | 1; 0; 4.9 s |
 
-The 600 ms are the existing wait of a viewer without UDP. The remaining seed's member holds a later token and still fails to move, for a reason that was not found.
-**Neither change is in the product.** Together they left 200 site-loss and 200 takeover schedules passing, but failed `viewers_that_leave_an_unreachable_group_count_in_one_audience`: 4 viewers counted as 8.
-They probably join the other group before their own, which still runs, counts them as silent. Which change causes that was not traced. The expected failure is `newest_member_drops_a_forger_within_5_s_at_the_loss_of_its_site`.
+The 600 ms are the existing wait of a viewer without UDP, and no message has changed. The remaining seed's member holds a later token and still fails to move, for a reason that was not found.
+The first change at first applied to every member without a token. Groups that are not linked issue none, so their members left after 600 ms and briefly counted in two audiences. It now applies only to a member whose first token is still due; the figures above precede that limit.
 I first took a token that arrived on the connection as the sign of a missing address. That gave the same figures, but misses a first token that is retransmitted by UDP.
 
 | Rejected | Reason |

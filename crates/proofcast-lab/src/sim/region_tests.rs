@@ -179,10 +179,8 @@ fn congested_link_between_core_groups_rarely_changes_the_epoch() {
     }
 }
 
-/// A member that joins just before the loss has no usable move token. It waits 3 s for a takeover, and keeps its
-/// roster until it has joined elsewhere. See journal/cost-of-a-move.md.
+/// A member that joins just before the loss has no usable move token. See journal/cost-of-a-move.md.
 #[test]
-#[should_panic(expected = "a member that cannot move keeps a forger")]
 fn newest_member_drops_a_forger_within_5_s_at_the_loss_of_its_site() {
     let scenario = toml::from_str(include_str!("joins_at_site_loss.toml")).unwrap();
     let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
@@ -191,6 +189,61 @@ fn newest_member_drops_a_forger_within_5_s_at_the_loss_of_its_site() {
         latency_ms <= 5_000.0,
         "a member that cannot move keeps a forger for {latency_ms} ms"
     );
+}
+
+#[test]
+fn member_without_a_move_token_drops_a_forger_soon_after_the_loss_of_its_site() {
+    let overrides = [
+        "population.events=[{ at_s = 5.6, action = 'join', count = 12, duration_s = 0.4 }]",
+        "duration_s=15",
+    ];
+    assert_expulsions_at_site_loss(&overrides, [2, 5, 7]);
+}
+
+#[test]
+fn member_whose_move_token_lacks_its_address_drops_a_forger_soon_after_the_loss_of_its_site() {
+    let overrides = [
+        "population.events=[{ at_s = 5.0, action = 'join', count = 24, duration_s = 1.0 }]",
+        "duration_s=14",
+        "link_classes.0.delay_ms=25",
+        "link_classes.1.delay_ms=25",
+        "link_classes.0.jitter_ms=10",
+        "link_classes.1.jitter_ms=10",
+    ];
+    assert_expulsions_at_site_loss(&overrides, [2, 5, 6]);
+}
+
+/// Forgers start 300 ms before the loss at 6 s. A member that first waits 3 s for a takeover exceeds the limit.
+fn assert_expulsions_at_site_loss(overrides: &[&str], seeds: [u64; 3]) {
+    let forgers = "
+        name = 'forgers'
+        count = 3
+        link_class = 'east_cable'
+        expected_outcome = 'expelled'
+        behaviors = [{ kind = 'forge', start_s = 5.7, channel = 'relay', sender_auth = 'valid' }]";
+    for seed in seeds {
+        let seed_override = format!("seed={seed}");
+        let defaults = [
+            &seed_override,
+            "deployment={ splitter_host_count = 2, standby_host_count = 2, core_group_count = 1, max_team_count = 8, \
+             monitors_per_team = 0, host_regions = ['west', 'east', 'west', 'east'], splitter_uplink_kbps = 20000 }",
+            "regions.1.delay_ms=80",
+            "link_classes.0.region='east'",
+            "link_classes.1.share=0.5",
+            "link_classes.2.share=0",
+            "population.initial_honest_count=12",
+            "faults=[{ at_s = 6, kind = 'splitter_power_loss', region = 'east' }]",
+        ];
+        let mut scenario = create_plan(&[&defaults, overrides].concat()).scenario;
+        scenario.attacker_groups = vec![toml::from_str(forgers).unwrap()];
+        let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
+        assert_eq!(report.metrics[&Metric::MissedExpulsionCount], 0.0);
+        let latency_ms = report.metrics[&Metric::ExpulsionLatencyMaxMs];
+        assert!(
+            latency_ms > 0.0 && latency_ms <= 3_500.0,
+            "seed {seed}: {latency_ms} ms"
+        );
+    }
 }
 
 fn create_plan(overrides: &[&str]) -> Plan {

@@ -320,17 +320,28 @@ impl Connector {
         }
     }
 
-    /// Extends a running search to all groups once no takeover can be expected in the own one.
-    /// `own_addresses` are that group's, where a move that has failed ends.
+    /// Calls [`Self::include_all_groups`] once no takeover can be expected in the own group.
     pub fn widen_search(
         &mut self,
         now: Time,
         group_heard_at: Time,
         own_addresses: impl Iterator<Item = SocketAddr>,
     ) {
+        if (self.search.as_ref())
+            .is_some_and(|search| now - search.start_at.min(group_heard_at) >= MAX_TAKEOVER_DELAY)
+        {
+            self.include_all_groups(now, own_addresses);
+        }
+    }
+
+    /// Extends a running search to all groups. `own_addresses` are the own group's, where a move that has failed ends.
+    pub fn include_all_groups(
+        &mut self,
+        now: Time,
+        own_addresses: impl Iterator<Item = SocketAddr>,
+    ) {
         if let Some(search) = &mut self.search
             && !(search.is_wide || search.is_trial)
-            && now - search.start_at.min(group_heard_at) >= MAX_TAKEOVER_DELAY
         {
             search.is_wide = true;
             search.is_urgent = false;

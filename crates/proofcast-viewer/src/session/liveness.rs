@@ -23,7 +23,9 @@ impl SplitterSession {
         {
             self.channel.record_ping();
         }
-        let is_healthy = paths.is_healthy(now);
+        let needs_admission =
+            (self.team_move).needs_new_admission(now, paths, self.connector.link_addresses());
+        let is_healthy = paths.is_healthy(now) && !needs_admission;
         let lacks_standby = paths.is_stalled_without_standby(now);
         if is_healthy && !lacks_standby {
             self.connector.cancel_optional_search(now);
@@ -33,6 +35,9 @@ impl SplitterSession {
         } else {
             let addresses = paths.list_addresses().rev().collect();
             self.connector.start_search(now, addresses, true);
+        }
+        if needs_admission {
+            (self.connector).include_all_groups(now, paths.list_addresses());
         }
         self.connector
             .widen_search(now, paths.find_last_sign_of_group(), paths.list_addresses());

@@ -14,9 +14,12 @@ use crate::messages::Recipient;
 /// From the silence of the active splitter to the first request. A standby's offer is usually sooner.
 const FIRST_REQUEST_DELAY: Duration = millis(100);
 
-/// A viewer without UDP takes its splitter for silent after this long. Its request costs a handshake, so it
-/// leaves a standby more time.
-const TUNNEL_SILENCE: Duration = millis(600);
+/// A viewer that may be unable to move by UDP takes its splitter for silent after this long. Its request costs a
+/// handshake, so it leaves a standby more time.
+const SILENCE_BEFORE_JOIN: Duration = millis(600);
+
+/// A splitter that knows another group sends the first token within this long of the join.
+const FIRST_TOKEN_TIMEOUT: Duration = millis(2_000);
 
 /// Requests are repeated after this long, or after a quarter of the time that they have taken so far.
 const MIN_REQUEST_INTERVAL: Duration = millis(100);
@@ -38,6 +41,10 @@ pub(super) struct TeamMove {
     /// The addresses of each other group, in the order of the team's choice.
     groups: Vec<Vec<SocketAddr>>,
     token: Option<MoveToken>,
+    /// When the session began.
+    joined_at: Time,
+    /// A session's first token may precede the proof of its address. A host then answers only on a connection.
+    is_first_token: bool,
     /// The first block that the viewer has not played.
     next_block: BlockId,
     attempt: Option<Attempt>,
@@ -55,12 +62,19 @@ struct Attempt {
 }
 
 impl TeamMove {
+    pub fn new(joined_at: Time) -> Self {
+        Self {
+            joined_at,
+            ..Self::default()
+        }
+    }
+
     pub fn replace_groups(&mut self, groups: Vec<Vec<SocketAddr>>) {
         self.groups = groups;
     }
 
     pub fn set_token(&mut self, token: MoveToken) {
-        self.token = Some(token);
+        self.is_first_token = self.token.replace(token).is_none() && self.moved_at.is_none();
     }
 
     pub fn handle_order(&mut self, now: Time) {
@@ -106,6 +120,23 @@ impl TeamMove {
     /// Returns `now`, unless the team is still assembling.
     pub fn get_assembly_time(&self, now: Time) -> Time {
         (self.moved_at).map_or(now, |time| now.max(time + ASSEMBLY_DURATION))
+    }
+
+    /// Returns whether the group has fallen silent before the viewer's first token, and `link_addresses` may lead
+    /// to another. The team then moves without the viewer, which learns of no expulsion until it has joined again.
+    pub fn needs_new_admission(
+        &self,
+        now: Time,
+        paths: &SplitterPaths,
+        link_addresses: &[SocketAddr],
+    ) -> bool {
+        self.token.is_none()
+            && self.moved_at.is_none()
+            && paths.get_group_silence(now).is_some_and(|silence| {
+                silence >= SILENCE_BEFORE_JOIN
+                    && now < self.joined_at + FIRST_TOKEN_TIMEOUT + silence
+            })
+            && (link_addresses.iter()).any(|address| !paths.contains_address(*address))
     }
 
     /// Returns whether requests are due now. `is_silent` says whether the active splitter is.
@@ -159,7 +190,7 @@ impl SplitterSession {
         let (team_move, is_tunneled) = (&mut self.team_move, paths.is_tunneled());
         team_move.next_block = next_block;
         let is_silent = match is_tunneled {
-            true => paths.get_silence(now) >= Some(TUNNEL_SILENCE),
+            true => paths.get_silence(now) >= Some(SILENCE_BEFORE_JOIN),
             false => paths.is_active_silent(now),
         };
         if team_move.poll_requests(now, is_silent)
@@ -168,6 +199,10 @@ impl SplitterSession {
             let addresses = Vec::from_iter(team_move.list_asked_addresses());
             if is_tunneled {
                 return self.connector.try_hosts(now, addresses);
+            }
+            if team_move.is_first_token && paths.get_group_silence(now) >= Some(SILENCE_BEFORE_JOIN)
+            {
+                self.connector.try_hosts(now, addresses.clone());
             }
             for address in addresses {
                 self.send_signal(

@@ -134,7 +134,7 @@ impl SplitterSession {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
             self.played_match.record_running_match(welcome.match_number);
-            self.team_move = TeamMove::default();
+            self.team_move = TeamMove::new(now);
         }
         let Some(address) = self.connector.complete_join(connection) else {
             return;

@@ -35,12 +35,24 @@ impl SplitterPaths {
     /// Returns when the viewer last had a sign that its group works. While every splitter of the group ignores its
     /// pings, manifests are none: they may come from a cache, or from teammates that have moved without it.
     pub fn find_last_sign_of_group(&self) -> Time {
-        let is_group_silent = !(self.is_tunneled() || self.is_splitter_busy())
-            && self.paths.iter().all(|path| path.unanswered_count > 1);
+        let is_group_silent = !self.is_tunneled() && self.are_all_pings_ignored();
         (self.pong_awaited_since.filter(|_| is_group_silent))
             .map_or(self.manifest_received_at, |since| {
                 since.min(self.manifest_received_at)
             })
+    }
+
+    /// Returns for how long the active splitter has not answered, if no other splitter of the group does.
+    pub fn get_group_silence(&self, now: Time) -> Option<Duration> {
+        let is_silent = self.are_all_pings_ignored() && !self.pauses.lacks_cpu();
+        is_silent.then(|| match self.is_tunneled() {
+            true => now - self.last_received_at,
+            false => self.get_pong_delay(now),
+        })
+    }
+
+    fn are_all_pings_ignored(&self) -> bool {
+        !self.is_splitter_busy() && self.paths.iter().all(|path| path.unanswered_count > 1)
     }
 
     /// Returns whether to follow a splitter that takes over without the active one's consent.
