@@ -191,6 +191,7 @@ Each entry has a problem, the options with their numbers, and what failed. Entri
 - [where-the-time-goes-edges-and-pushes](where-the-time-goes-edges-and-pushes.md): The same with edges and pushes
 - [user-facing-timings](user-facing-timings.md): What a user waits for
 - [comparison-of-releases](comparison-of-releases.md): The waits, costs and delivery of three releases
+- [earlier-performance-figures](earlier-performance-figures.md): Alternatives, sweeps, soak runs and P2PSP, measured on earlier commits
 
 ## The lab
 

@@ -181,7 +181,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the `proofcast` program")
     parser.add_argument("--reports", type=Path, default=REPOSITORY / "target/limits")
-    parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "docs/images")
+    parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "journal/images")
     parser.add_argument("--duration", type=int, default=40, help="seconds of each run")
     parser.add_argument("--jobs", type=int, default=1, help="runs in parallel")
     return parser.parse_args()
