@@ -120,6 +120,8 @@ struct Search {
     next_attempt_at: Time,
     retry_delay: Duration,
     redirect_count: u32,
+    /// The addresses that have redirected a join of this search.
+    redirect_sources: LiteMap<SocketAddr, ()>,
     /// Each round that a refusal has ended makes the later ones start one address further.
     refused_round_count: usize,
     /// From when each address counts as having failed the viewer.
@@ -515,6 +517,15 @@ impl Connector {
             return false;
         };
         search.probed_addresses.clear();
+        // A probe carries no ticket. An edge may have redirected the join to a core node for an account
+        // pass, so a redirect back to that edge would repeat forever.
+        let is_source = |address| search.redirect_sources.contains_key(address);
+        let verdict = match verdict {
+            ProbeVerdict::Redirect(addresses) if addresses.iter().any(is_source) => {
+                &ProbeVerdict::Connect
+            }
+            _ => verdict,
+        };
         if search.probe.take().is_none() {
             // The handshake that the timeout has started would only lead to the same redirect.
             let ProbeVerdict::Redirect(addresses) = verdict else {
@@ -630,6 +641,9 @@ impl Connector {
         self.events
             .push_back(ViewerEvent::Disconnect { connection: id });
         if let Some(search) = &mut self.search {
+            if let Some(source) = source.filter(|_| !addresses.is_empty()) {
+                search.redirect_sources.insert(source, ());
+            }
             search.follow_redirect(now, source, addresses);
         }
     }

@@ -165,3 +165,22 @@ fn first_reply_to_parallel_probes_redirects_even_after_their_timeout() {
         assert_eq!(connector.search.unwrap().attempts.len(), 1);
     }
 }
+
+#[test]
+fn probe_redirect_to_the_source_of_a_join_redirect_starts_a_connection() {
+    let [edge, core]: [SocketAddr; 2] = [1, 2].map(|port| ([192, 0, 2, 1], port).into());
+    let mut connector = Connector::new(Time::ZERO, vec![edge]).with_probes(true);
+    let random = &mut create_random(1);
+    // After a refusal, a probe precedes every attempt.
+    connector.handle_refusal(Time::ZERO, edge, Duration::ZERO, random);
+    let now = Time::ZERO + MAX_RETRY_DELAY;
+    assert_eq!(connector.handle_timeout(now, random), [edge]);
+    assert!(connector.handle_verdict(now, edge, &ProbeVerdict::Connect, random));
+    assert!(connector.handle_opened(now, ConnectionId(1)));
+    connector.abandon_join(now, ConnectionId(1), &[core]);
+    assert_eq!(connector.find_latest_attempt(), None);
+
+    assert_eq!(connector.handle_timeout(now, random), [core]);
+    assert!(connector.handle_verdict(now, core, &ProbeVerdict::Redirect(vec![edge]), random));
+    assert_eq!(connector.find_latest_attempt(), Some(core));
+}
