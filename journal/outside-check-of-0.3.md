@@ -53,16 +53,25 @@ In every slow case that was compared with the origins' blocks, the proven forger
 ## Findings
 | | Finding | Reproduction |
 |---|---|---|
-| 1 | With edges and tickets that name no peer ID, a newcomer that was once refused as overloaded never joined. It then probed before every attempt. The edge sent it to a core node for its pass, and that node's probe reply sent it back. | 15 of 48 viewers that started while the core was down were still stuck 12 s after its return. Dropping their probes freed 11 within 4 s. |
+| 1 | With edges and tickets that name no peer ID, a newcomer that was once refused as overloaded never joined. It then probed before every attempt. The edge sent it to a core node for its pass, and that node's probe reply sent it back. [Fixed](bugs/probe-redirect-loop.md) in 298d5c4a. | 15 of 48 viewers that started while the core was down were still stuck 12 s after its return. Dropping their probes freed 11 within 4 s. |
 | 2 | A splitter that reaches neither the core nor the store admits a key or account that another group has banned meanwhile. One fault suffices. Each was expelled at the heal, after 1 to 6 s. | `cut_off_splitter_admits_banned_forger.py` |
 | 3 | A viewer that returns to its group, or joins again just after a switch, can get another rendition in its welcome. It skips up to one keyframe interval, and switches back. | `return_to_resumed_group_restores_old_rendition.py` |
 | 4 | Erasing every core disk during a restore lost the 196 bans since the backup, as the manual says. The new epochs were also lower than the old ones, and members stalled for up to 90 s, and again at a later election. One edge kept the lost bans. | Seed 9202 |
 | 5 | One unconfirmed ban was lost, although its forger had been told. The core was down, the edge lost its disk 1 s later, and the forger's only teammate had left. The known issues list this. | Seed 9201 |
-| 6 | An edge without viewers reported itself as unreachable, and so not ready, for up to 2 minutes after another host's fault. It clears when it hears a viewer. | Seeds 9106 and 9202 |
+| 6 | An edge without viewers reported itself as unreachable, and so not ready, for up to 2 minutes after a partition. It clears when it hears a viewer. | Seeds 9106 and 9202 |
 | 7 | Seven bans from cuts were listed both with and without their accounts, as the known issues say. None lacked its account. | Seed 9103 |
 | 8 | With keyframes 0.2 s apart, the ladder is reported as misaligned, and some switches skip an interval or repeat an audio packet. At 0.28 s none did. | `--ladder --gop-frames 5`, on an earlier build |
 
 Two wrong guesses: a viewer's log line about an expulsion marks the confirmation of its own report, not the change of its roster. And a test stream without presentation times rewinds at a switch, which no encoder's stream did.
+
+## After the last fixes
+A build of fc502c7a with the fix of finding 1 had three runs of 3 minutes (seeds 9301 to 9303), with 72 faults, 22 million packets, 227 switches and 439 bans.
+Nothing forged or repeated was played, no ban was wrongful or lost, no number was reused, and every viewer had 99%.
+
+- All 48 viewers of finding 1's reproduction played within 1.3 s of the core's return.
+- Finding 2 showed three times, and switching viewers still skipped frames, as in finding 3. One forger in a team of two was not banned in the last 19 s of its run.
+- **Promise 5 was broken once.** A group was paused 2.4 s after the whole core had restarted. Its team did not move, and 11 viewers skipped media in a stall of up to 3.1 s.
+  An earlier build also did not move a team 2.8 s after such a restart. The cause was not traced.
 
 ## Not checked
 - When each member drops a forger from its roster, and the time of the first detection. No viewer shows either.
@@ -73,7 +82,7 @@ Two wrong guesses: a viewer's log line about an expulsion marks the confirmation
 - A power loss that drops unsynced writes. A kill keeps the page cache.
 
 ## Changed tests
-This continues [the last review](tests-changed-with-regions-and-rate-control.md), from `198abe31` to `175bd14c`. The judgments are model-labelled, from the diffs alone.
+This continues [the last review](tests-changed-with-regions-and-rate-control.md), from `198abe31` to `298d5c4a`. The judgments are model-labelled, from the diffs alone.
 
 | Weaker | How |
 |---|---|
@@ -90,5 +99,5 @@ This continues [the last review](tests-changed-with-regions-and-rate-control.md)
 
 `slow_viewers_rarely_harm_the_others_and_never_double_their_packets` replaces an expected failure, and so requires more. It allows 3 failed runs of 12, and no expected failure shows that rest.
 
-As strict or stricter: the limit of 1 s for seed 15, the congested link at both rates, the schedules of `short_uplink.rs`, the two former expected failures about a cut-off splitter and an empty team,
+As strict or stricter: the limit of 1 s for seed 15, the congested link at both rates, the schedules of `short_uplink.rs`, four former expected failures that are now normal tests with the same limits,
 the cache clients of the ticket tests, the HLS tests without retries, the store's committed counts, the swarm's ban list and the fleet's inventory.
