@@ -410,3 +410,5 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Kickoff | Viewers without UDP stayed with a splitter whose feed never ran | **Fixed**, with a wait of up to 11 s | `viewers_leave_a_splitter_whose_feed_has_never_run` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | Partition seed 290 | A successor that crashes before a heal causes two more takeovers, and a stall of 1.1 s | **Open**. No attempt, no expected failure. | None | None |
 | `udp_block_without_standby_repeats_joins` | A viewer that has heard no standby joins in a loop when its UDP is blocked | **Open**. No attempt. | XF: `udp_block_without_standby_repeats_joins` | [udp-block-repeats-joins](udp-block-repeats-joins.md) |
+| Run of 53,400 | The check counted an admission by a second active splitter | **Fixed** in the check | `ban_binds_two_active_splitters_from_its_confirmation` | [banned-admission-with-two-active-splitters](banned-admission-with-two-active-splitters.md) |
+| Outside check of 0.3.0 | A ticketed newcomer that was once refused never joined | **Fixed** | `probe_redirect_to_the_source_of_a_join_redirect_starts_a_connection` | [probe-redirect-loop](probe-redirect-loop.md) |
