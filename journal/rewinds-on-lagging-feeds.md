@@ -49,6 +49,16 @@ Keeping the last landmark before the outage was not tried: without a match, the 
 The test is `sealer_that_started_apart_is_not_repeated_by_a_lagging_feed_without_timestamps`.
 On 600 seeds each of `partition` and `feed-partition` from 4700001, no invalid chunk was played. 4 and 5 seeds miss a limit on stalls or readmissions, with the same figures as without the change.
 
+## An outage of unknown duration
+In `lab faults --kind partition --replay 4000058`, four viewers played 98 chunks out of order. Their cut-off sealer had no feed, and at the heal it sealed one block from the live edge.
+They then moved to a feed that lagged by 6.6 s. The stream has no timestamps. The search ended before that feed reached the played block, for two reasons.
+
+- Two viewers searched for the 3.06 s between the seal times around the outage. The sealer had been about 1 s behind the live edge before it, so more media was missing. The search now adds the 2 s margin of other gaps.
+- Two viewers joined during the outage, so that block was their first, and they searched for 2 s. A discontinuity in the first played block now counts as an outage of the largest duration.
+
+The search still ends at most 9 s after the outage, or at a matching landmark. The test is `heal_between_sealers_with_a_long_feed_lag_repeats_no_chunk`.
+On 200 seeds each of `partition` and `feed-partition` from 4800001, no invalid chunk was played. The same 2 and 1 seeds miss a limit on stalls with and without the change, and one of those stalls grows from 3.38 to 3.58 s.
+
 ## A regression of this fix
 
 In 6 of 32 plain takeovers on real processes a viewer skipped 1 to 5 chunks, against 0 of 32 before. The first guess was a keyframe longer than a block, with the newest landmark in a block

@@ -170,3 +170,12 @@ fn sealer_that_started_apart_is_not_repeated_by_a_lagging_feed_without_timestamp
     let invalid_count = report.metrics[&Metric::InvalidPlayedChunkCount];
     assert!(invalid_count == 0.0, "{invalid_count} invalid chunks");
 }
+
+/// The first sealer's feed lags by 6.6 s, a partition makes both hosts seal, and the heal causes three epoch
+/// changes in 4 s. See journal/rewinds-on-lagging-feeds.md.
+#[test]
+fn heal_between_sealers_with_a_long_feed_lag_repeats_no_chunk() {
+    let scenario = crate::campaign::create_partition_scenario(4_000_058);
+    let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
+    assert_eq!(report.metrics[&Metric::InvalidPlayedChunkCount], 0.0);
+}

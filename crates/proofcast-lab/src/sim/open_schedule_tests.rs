@@ -33,17 +33,6 @@ fn lossy_feed_during_a_one_way_cut_causes_no_takeover() {
     );
 }
 
-/// The first sealer's feed lags by 6.6 s, a partition makes both hosts seal, and the heal causes three epoch
-/// changes in 4 s. Viewers at the remote site then play chunks out of order.
-#[test]
-#[should_panic(expected = "InvalidPlayedChunkCount fails")]
-fn heal_between_sealers_with_a_long_feed_lag_repeats_no_chunk() {
-    assert_criterion(
-        create_partition_scenario(4_000_058),
-        Metric::InvalidPlayedChunkCount,
-    );
-}
-
 /// Checks the required criteria on `metric`.
 fn assert_criterion(scenario: Scenario, metric: Metric) {
     let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});

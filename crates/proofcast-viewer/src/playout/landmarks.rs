@@ -9,6 +9,7 @@ use proofcast_media::{Packet, Timestamp, split_packets};
 
 use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
+use super::MIN_GAP_SEARCH;
 use super::media_order::MAX_BLOCK_SPAN;
 use crate::block_buffer::Block;
 
@@ -33,8 +34,8 @@ pub(super) struct Landmarks {
     /// Newest first.
     history: VecDeque<PlayedPacket>,
     timestamp_played_at: Option<Time>,
-    /// The seal times around each recent gap. A long one outlives the landmarks before it.
-    outages: Vec<Range<Time>>,
+    /// The end and the duration of each recent gap, in seal times. A long one outlives the landmarks before it.
+    outages: Vec<(Time, Duration)>,
     /// The position after the last played packet.
     end_position: u64,
     /// When the block of the last played packet was sealed.
@@ -235,10 +236,15 @@ impl Landmarks {
             }
         }
         if self.find_newest_timed().is_none()
-            && (self.history.front()).is_some_and(|newest| newest.precedes_gap || has_gap)
+            && (has_gap || (self.history.front()).is_some_and(|newest| newest.precedes_gap))
         {
-            (self.outages).retain(|outage| sealed_at - outage.end < MAX_REPEAT_DURATION);
-            self.outages.push(self.end_sealed_at..sealed_at);
+            // An outage before the first played block may have had any duration.
+            let duration = match self.last_packet {
+                Some(_) => sealed_at - self.end_sealed_at,
+                None => MAX_REPEAT_DURATION,
+            };
+            (self.outages).retain(|(end, _)| sealed_at - *end < MAX_REPEAT_DURATION);
+            self.outages.push((sealed_at, duration));
         }
         // The positions of the landmarks stay in ascending order when an epoch has stale ones.
         if position < self.end_position {
@@ -276,8 +282,8 @@ impl Landmarks {
     /// Returns until when a lagging copy that is inside a played outage at `time` may stay inside it.
     pub fn find_outage_deadline(&self, time: Time) -> Option<Time> {
         (self.outages.iter())
-            .map(|outage| {
-                (time + (outage.end - outage.start)).min(outage.end + MAX_REPEAT_DURATION)
+            .map(|&(end, duration)| {
+                (time + duration + MIN_GAP_SEARCH).min(end + MAX_REPEAT_DURATION)
             })
             .max()
             .filter(|deadline| *deadline > time)
