@@ -74,7 +74,7 @@ From the third run on, the standby of the failing group had no second splitter b
 | 53,400 | 8fa2d68 with that fix | 99.32% | One host had 89% of the errored seconds, and nearly all others were in the site's loss. Two expulsions on hosts with enough CPU took 5.4 and 6.7 s. | [New members rejoin sooner](cost-of-a-move.md): 7 of 48 simulated runs over 5 s became none. The last run was too starved to confirm that. |
 | 26,600, bounded, three renditions, one team a machine | a25450d | 99.00%, at 0.98 of the reference bitrate | No invalid chunk, where the first ladder had 120. Errors are spread over all teams and the whole run; a tenth of the links fall to 30% every 46 s, but the errors were not attributed. Edges sent 14 streams a team. | None |
 | 201,300 | a25450d; the audience ran a profile-guided build of 8e6b4cc, which takes about 6% less CPU | 83.5% | Below. Its servers started only 10 s before the audience, and two histories are incomplete. | None: the budget allowed one such run. |
-| 53,400, with 14% more machines | 298d5c4, the released code | 88.1% | These machines lost three times as much CPU: 8.4% on average, and over 10% on 25 of 89. Edge machines lost up to 54%, with takeovers, and teams that they served then took twice their CPU. Hosts without stolen CPU started with the same load as before, so a regression is unlikely, but was not excluded. | None. It was not repeated. |
+| 53,400, with 14% more machines | 298d5c4 | 88.1% | These machines lost three times as much CPU: 8.4% on average, and over 10% on 25 of 89. Edge machines lost up to 54%, with takeovers, and teams that they served then took twice their CPU. Hosts without stolen CPU started with the same load as before, and a team took the same CPU on all three builds side by side, so a regression is unlikely, but was not excluded. | None. It was not repeated. |
 
 ### Where the time goes
 Figures are p50; p90; p99; the last, in seconds. A host *lacked CPU* here if its timers fired over 100 ms late at p99. The limits are those of the first series.
