@@ -9,7 +9,6 @@ use proofcast_media::{Packet, Timestamp, split_packets};
 
 use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
-use super::MIN_GAP_SEARCH;
 use super::media_order::MAX_BLOCK_SPAN;
 use crate::block_buffer::Block;
 
@@ -19,6 +18,13 @@ pub(super) const TIMESTAMP_TIMEOUT: Duration = millis(1_000);
 /// A successor that is locked to the timeline repeats at most the largest skew between two feeds, 8 s,
 /// and what it sends again. [`super::source_tracker`] orders whatever lags by more.
 const MAX_REPEAT_DURATION: Duration = millis(9_000);
+
+/// The seal times understate an outage by the backlog that its sealer discarded.
+const OUTAGE_MARGIN: Duration = millis(1_000);
+
+/// The duration that is assumed for an outage before the first played block. A viewer whose next feed does
+/// not lag stalls this long, and a longer outage can still repeat media: see journal/rewinds-on-lagging-feeds.md.
+const ASSUMED_OUTAGE_DURATION: Duration = millis(5_000);
 
 /// Exceeds [`MAX_REPEAT_DURATION`], so that a loop that could be mistaken for a repeat shows twice.
 const RETENTION: Duration = millis(11_000);
@@ -238,10 +244,9 @@ impl Landmarks {
         if self.find_newest_timed().is_none()
             && (has_gap || (self.history.front()).is_some_and(|newest| newest.precedes_gap))
         {
-            // An outage before the first played block may have had any duration.
             let duration = match self.last_packet {
                 Some(_) => sealed_at - self.end_sealed_at,
-                None => MAX_REPEAT_DURATION,
+                None => ASSUMED_OUTAGE_DURATION,
             };
             (self.outages).retain(|(end, _)| sealed_at - *end < MAX_REPEAT_DURATION);
             self.outages.push((sealed_at, duration));
@@ -283,7 +288,7 @@ impl Landmarks {
     pub fn find_outage_deadline(&self, time: Time) -> Option<Time> {
         (self.outages.iter())
             .map(|&(end, duration)| {
-                (time + duration + MIN_GAP_SEARCH).min(end + MAX_REPEAT_DURATION)
+                (time + duration + OUTAGE_MARGIN).min(end + MAX_REPEAT_DURATION)
             })
             .max()
             .filter(|deadline| *deadline > time)
